@@ -42,8 +42,10 @@ func TestTheCommandsRefuseAMastheadThatIsOutOfDate(t *testing.T) {
 	n.run("error.*revoked the key of carol", "inbox", "invite", "--masthead", "first.json")
 	n.run("error.*revoked the key of carol", "reporter", "check", "invitation.txt") // which the inbox has to tell it
 
-	publish("third.json", testkit.Must(key.Renew(second, time.Now().Add(-time.Hour))))
+	third := testkit.Must(key.Renew(second, time.Now().Add(-time.Hour)))
+	publish("third.json", third)
 	n.run("error.*masthead has run out.*--accept-overdue", "reporter", "reply", stream, "thanks")
 	n.run(`masthead ran out.* 0 of 0`, "reporter", "list")
+	publish("fourth.json", testkit.Must(key.Renew(third, time.Now().Add(-time.Minute)))) // of which the folder has yet to hear
 	n.run(`Saved.*colleagues too: bob\.`, "reporter", "reply", stream, "thanks", "--accept-overdue")
 }

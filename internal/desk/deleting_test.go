@@ -80,3 +80,13 @@ func TestATipThatTheInboxWillNotDeleteKeepsNoOther(t *testing.T) {
 	}
 	a.expect(s, "odd")
 }
+
+func TestATakeThatNoColleagueCanReadGoesWithItsTips(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, s := n.seat(alice, true), n.newSource().send("alice", "for her").send("bob", "for him")
+	testkit.Must(0, a.Assign(n.ctx, s.id, 0, "alice"))
+	testkit.Must(0, a.Delete(n.ctx, s.id, a.list()[0].Mark, false))
+	s.send("", "for all")
+	expectOwner(t, "", a)
+}

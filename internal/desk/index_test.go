@@ -104,6 +104,24 @@ func TestTwoProgramsKeepEachOthersReadMarks(t *testing.T) {
 	}
 }
 
+func TestAPageDropsTheDeletedWordsThatACommandWritesBack(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	page, s, private := n.seat(alice, true), n.newSource().send("", "I am the clerk"), n.newSource()
+	page.list()
+	command := *page
+	command.reopen()
+	testkit.Must(0, page.Delete(n.ctx, s.id, page.list()[0].Mark, false))
+	private.send("alice", "another")
+	page.list()
+	testkit.Must(0, page.Save())
+	command.Thread(private.id).History(n.ctx)
+	testkit.Must(0, errors.Join(command.Save(), page.Save()))
+	if words := testkit.Must(reporter.OpenDesk(page.dir, page.Remote, alice)).Source(s.id).Words; words != "" {
+		t.Errorf("the index keeps %q", words)
+	}
+}
+
 func TestAnIndexFollowsARestoreThatLeavesTheSumsAsTheyWere(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)

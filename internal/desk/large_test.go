@@ -80,6 +80,28 @@ func TestALongStreamKeepsNoNewTipWaiting(t *testing.T) {
 	}
 }
 
+func TestStreamsThatKeepFailingTakeNoOthersTurn(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a := n.seat(alice, false)
+	a.LookTime = 0
+	for range 6 {
+		n.newSource().send("", "", "broken.pdf")
+	}
+	n.inject(func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, "/attachment") && unavailable(w)
+	})
+	_, _ = a.Look(n.ctx)
+	if left, err := a.Look(n.ctx); left.Streams > 0 || strings.Count(fmt.Sprint(err), "stream ") != 6 {
+		t.Errorf("%+v are left, with %v", left, err)
+	}
+	n.fault.Store(nil)
+	_, _ = a.Look(n.ctx)
+	if listed := a.list(); len(listed) != 6 {
+		t.Errorf("%d are listed", len(listed))
+	}
+}
+
 func TestAnIndexThatReadsOnAgreesWithAFreshOne(t *testing.T) {
 	t.Parallel()
 	n, random := newNewsroom(t), rand.New(rand.NewPCG(1, 2))

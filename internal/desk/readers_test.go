@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,6 +78,19 @@ func TestAReplyGainsNoReaderOnceAPrivateTipIsGone(t *testing.T) {
 	s.expectReaders("alice")
 	testkit.Must(0, errors.Join(a.Assign(n.ctx, s.id, 0, "bob"), a.replyAndNote(s)))
 	s.expectReaders("alice bob")
+}
+
+func TestNoReaderIsNamedBesideATipThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, s := n.seat(alice, false), n.newSource().send("", "a tip", "broken.pdf")
+	n.inject(func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, "/attachment") && unavailable(w)
+	})
+	shown := a.Thread(s.id)
+	if shown.History(n.ctx); len(testkit.Must(shown.Readers(n.ctx))) > 0 {
+		t.Error("it names colleagues who would not get a reply")
+	}
 }
 
 func TestOnlyAReaderOfATipCanHandItOver(t *testing.T) {

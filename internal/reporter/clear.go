@@ -93,7 +93,7 @@ func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban b
 }
 
 // FinishDeleting deletes the notes about the stream that this reporter can open. Call it once the tips are gone, whose keys they may hold.
-// While the stream holds others' messages, it leaves the notes that say who has the source.
+// While the stream holds others' messages, it leaves the notes that tell colleagues who has the source.
 func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
 	if t.spared && others == 0 { // there were too many tips to prove at once
 		if err := t.DeleteAllButMessages(ctx); err != nil {
@@ -101,7 +101,7 @@ func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
 		}
 	}
 	for _, note := range t.notes {
-		if others > 0 && note.Turn > 0 {
+		if others > 0 && note.Turn > 0 && len(note.To) > 1 {
 			continue
 		}
 		if err := t.remote.Proving(note.Proof).Withdraw(ctx, inbox.NotesStream, note.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {

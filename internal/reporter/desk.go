@@ -39,10 +39,11 @@ type knowledge struct {
 	me         seal.CardID
 	dir        string
 
-	refreshing     sync.Mutex   // one at a time
-	sharedMasthead time.Time    // by a refresh
-	acceptedDue    atomic.Int64 // of the overdue masthead under which the reporter has agreed to write
-	noting         sync.Mutex   // is held to read the notes
+	refreshing     sync.Mutex                 // one at a time
+	failing        map[inbox.StreamID]failure // by a refresh
+	sharedMasthead time.Time                  // by a refresh
+	acceptedDue    atomic.Int64               // of the overdue masthead under which the reporter has agreed to write
+	noting         sync.Mutex                 // is held to read the notes
 
 	saving sync.Mutex
 	onDisk fs.FileInfo // the index's file, as it was last read or written
@@ -51,6 +52,7 @@ type knowledge struct {
 	index      index
 	board      *board
 	wordBytes  int  // at least as many as the index has
+	hasLooked  bool // so the index is no older than another program's
 	hasDropped bool // the file has words that have since been deleted
 	version    uint64
 	saved      uint64        // the version that is on disk
@@ -64,7 +66,7 @@ func NewDesk(remote *inbox.Remote, key *seal.Key, colleagues ...seal.Card) *Desk
 	}
 	return &Desk{knowledge: &knowledge{
 		Remote: remote, Colleagues: colleagues, LookTime: lookTime, key: key, me: key.Card().ID(),
-		index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
+		failing: map[inbox.StreamID]failure{}, index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
 	}}
 }
 

@@ -112,6 +112,7 @@ func (t *Thread) readAll(ctx context.Context) (h History) {
 			t.addTip(ctx, &h, m)
 		}
 	}
+	t.lacksTips = h.Unread != nil
 	t.addAnswers(ctx, &h, true)
 	return h
 }

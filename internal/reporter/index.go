@@ -180,6 +180,9 @@ func (d *Desk) takeInOthers() error {
 		}
 		for id, source := range theirs.Sources {
 			changed = d.addReading(id, source.Reading) || changed
+			if own := d.index.Sources[id]; d.hasLooked && (own == nil || !own.Stale && own.lacksSomeOf(source)) {
+				changed = true // so that what has been deleted does not stay in the file
+			}
 		}
 		return changed
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,13 @@ type pass struct {
 	large    []inbox.Stream
 	failures []error
 	left     Backlog
+}
+
+// failure is why a large stream with some sum could not be read whole.
+type failure struct {
+	sum   uint64
+	tries int
+	cause error
 }
 
 // Backlog counts the streams that a look has not read to their ends.
@@ -94,20 +102,10 @@ func (p *pass) readLarge(ctx context.Context) error {
 	}
 	for i, stream := range p.inTurn() {
 		calls.Go(func() error {
-			if now := time.Now(); (i < longAtOnce || now.Before(end)) && ctx.Err() == nil {
-				t := p.Thread(stream.ID)
-				history, progress := t.readOn(ctx, stream, now.Add(turn))
-				if source := p.finish(ctx, t, stream, history, progress); ctx.Err() == nil {
-					if p.store(source); !source.IsUnfinished() {
-						return nil
-					}
-				}
-			}
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.left.Streams++
-			if known := p.Source(stream.ID); !known.IsUnfinished() || known.Tips == 0 || inbox.StreamSum(known.Stream) != inbox.StreamSum(stream) {
-				p.left.Unlisted++
+			if (i < longAtOnce || time.Now().Before(end)) && ctx.Err() == nil {
+				p.giveTurn(ctx, stream, turn)
+			} else {
+				p.leave(stream)
 			}
 			return nil
 		})
@@ -116,7 +114,40 @@ func (p *pass) readLarge(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// inTurn puts those first that have had the fewest turns. Among them it takes the latest and the smallest
+func (p *pass) giveTurn(ctx context.Context, stream inbox.Stream, turn time.Duration) {
+	t := p.Thread(stream.ID)
+	history, progress := t.readOn(ctx, stream, time.Now().Add(turn))
+	source := p.finish(ctx, t, stream, history, progress)
+	if ctx.Err() != nil {
+		return
+	}
+	p.store(source)
+	p.mu.Lock()
+	tries := p.failing[stream.ID].tries
+	if delete(p.failing, stream.ID); source.Stale && !source.IsUnfinished() && history.Unread != nil {
+		p.failing[stream.ID] = failure{inbox.StreamSum(stream), tries + 1, history.Unread}
+	}
+	p.mu.Unlock()
+	if source.IsUnfinished() {
+		p.leave(stream)
+	}
+}
+
+// leave counts a stream as backlog, unless all that is left of it has been tried.
+func (p *pass) leave(stream inbox.Stream) {
+	known := p.Source(stream.ID)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if failed, has := p.failing[stream.ID]; has && failed.sum == inbox.StreamSum(stream) {
+		if known == nil || !known.Own {
+			p.failures = append(p.failures, fmt.Errorf("stream %s: %w", stream.ID, failed.cause))
+		}
+	} else if p.left.Streams++; !known.IsUnfinished() || known.Tips == 0 || inbox.StreamSum(known.Stream) != inbox.StreamSum(stream) {
+		p.left.Unlisted++
+	}
+}
+
+// inTurn puts those first that have had the fewest turns, and those last that have only failed. Among them it takes the latest and the smallest
 // by turns, so that a flood would have to be both later and smaller than a tip to hold that up.
 func (p *pass) inTurn() (order []inbox.Stream) {
 	latest, smallest := slices.Clone(p.large), slices.Clone(p.large)
@@ -129,6 +160,8 @@ func (p *pass) inTurn() (order []inbox.Stream) {
 				continue
 			} else if turns[stream.ID], order = 0, append(order, stream); p.Source(stream.ID).IsUnfinished() {
 				turns[stream.ID] = 1 + p.Source(stream.ID).Progress.Turns
+			} else if failed, has := p.failing[stream.ID]; has && failed.sum == inbox.StreamSum(stream) {
+				turns[stream.ID] = math.MaxInt/2 + failed.tries
 			}
 		}
 	}

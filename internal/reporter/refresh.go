@@ -42,6 +42,9 @@ func (d *Desk) Look(ctx context.Context) (Backlog, error) {
 	if err == nil {
 		err = p.readLarge(ctx)
 	}
+	d.mu.Lock()
+	d.hasLooked = d.hasLooked || err == nil
+	d.mu.Unlock()
 	if err != nil || p.failures == nil {
 		return p.left, err
 	} else if more := len(p.failures) - mostFailures; more > 0 {
@@ -81,6 +84,7 @@ func (p *pass) findChanged(ctx context.Context) (changed []inbox.Stream, _ error
 	known := d.known()
 	for id, source := range known {
 		if _, there := listed[id]; differs[id[0]] && !there {
+			delete(d.failing, id)
 			d.change(func() {
 				d.hasDropped = d.hasDropped || source.Words != ""
 				if delete(d.index.Sources, id); time.Now().After(source.Stream.Expires) { // until then the inbox may only be hiding it

@@ -113,7 +113,7 @@ func (t *Thread) ReplyReaders(ctx context.Context) []string {
 	return readers
 }
 
-// replyReaders returns no colleague if a tip cannot be read, since that may be for this reporter alone.
+// replyReaders opens the tips, and returns their audience.
 func (t *Thread) replyReaders(ctx context.Context) seal.Cards {
 	if len(t.desk.Colleagues) == 1 || t.openTips(ctx, true) != nil {
 		return nil

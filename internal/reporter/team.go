@@ -53,7 +53,11 @@ func (t *Thread) sharers() (some, all seal.Cards) {
 }
 
 // audience returns those who share all of the tips, and whom the reporter was shown.
+// It returns none if a tip could not be read, since that may be for this reporter alone.
 func (t *Thread) audience() seal.Cards {
+	if t.lacksTips {
+		return nil
+	}
 	_, all := t.sharers()
 	if named := t.desk.shown.Readers; named != nil {
 		return all.Named(named...)

@@ -34,6 +34,7 @@ type Thread struct {
 	keys          seal.FileKeys     // of all that was opened
 	tips          readership        // of those that were opened, as their source sealed them
 	formerWriters map[string]string // by envelope, of the opened replies whose key is no colleague's
+	lacksTips     bool              // some could not be read
 	weighed       *standing         // or nil
 
 	address seal.ReturnAddress   // from the last tip that was opened
@@ -208,7 +209,7 @@ func (t *Thread) openTips(ctx context.Context, all bool) (unread error) {
 		if err == nil && !all {
 			break
 		} else if err != nil && !errors.Is(err, seal.ErrRejected) && !errors.Is(err, inbox.ErrNotFound) {
-			unread = err
+			unread, t.lacksTips = err, true
 		}
 	}
 	return unread

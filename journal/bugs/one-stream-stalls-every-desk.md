@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** The index holds about 400 bytes for each message of a stream with more than 16. The page shows a larger file's repeat again, with a word that it may be one, while `reporter read` and `save` still compare.
 
 **Tests.** `TestALongStreamKeepsNoNewTipWaiting`, `TestAFilesHeadIsFetchedOnlyOnce` and `TestAnIndexThatReadsOnAgreesWithAFreshOne`.
+
+**Found by the tester of that fix,** a model. By reading, more than four slow streams that kept failing could take every turn, so that a list never ended. Those now go last, and count as tried (`TestStreamsThatKeepFailingTakeNoOthersTurn`).

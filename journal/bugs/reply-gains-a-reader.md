@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** After a private tip has gone, only a hand-over or deleting the source lets colleagues read later replies. That memory is lost with the index.
 
 **Tests.** `TestAReplyGainsNoReaderOnceAPrivateTipIsGone`, `TestAReplyGoesToNoColleagueWhomThePageDidNotName` and `TestAHandOverAsksAboutAPrivateTipAndOpensNoLaterOne`.
+
+**Found by the tester of that fix,** a model. Beside a tip that could not be read, a reply went to no colleague while the form still named them. The form, replies and notes now share that rule (`TestNoReaderIsNamedBesideATipThatCannotBeRead`).

@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** A script that answers fails while the editor is late.
 
 **Tests.** `TestNothingLeavesUnderAnOverdueMasthead`, `TestThePageWritesUnderAnOverdueMastheadOnceTheReporterAgrees` and `TestTheCommandsRefuseAMastheadThatIsOutOfDate`.
+
+**Found by the tester of that fix,** a model. `--accept-overdue` failed once if the inbox had a later masthead that was overdue too. The command now fetches that first.

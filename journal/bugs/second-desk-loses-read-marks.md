@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** Two programs read each other's index whenever it has changed.
 
 **Tests.** `TestANewTabJoinsTheOpenOne` and `TestTwoProgramsKeepEachOthersReadMarks`.
+
+**Found by the tester of that fix,** a model. By reading, a command could write back the words of a tip that a running page had deleted. The page now writes its index again when the file has something that it lacks (`TestAPageDropsTheDeletedWordsThatACommandWritesBack`).

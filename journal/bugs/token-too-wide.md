@@ -21,11 +21,11 @@ Only the operator can delete a damaged text, or an earlier release's reply in a 
 **Earlier releases' tokens** at first stayed as wide as ever, and `token list` marked them. They now open nothing, and their error says to replace them (`TestATokenThatAnEarlierReleaseMadeTooWideSaysToReplaceIt`).
 The sixth release stored a token with `--all-streams` in the same bytes, so those stop too. A new one has a flag for that.
 
-**Tests.** `TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter`, `TestAReportersTokenReadsNothingUnsealed` and `TestOnlyAnEarlierReleasesEnvelopeTakesItsStreamsProof`.
+**Tests.** `TestAReportersTokenChangesOnlyWhatIsSealedForItsReporter`, `TestAReportersTokenReadsNothingUnsealed` and `TestOnlyAnEnvelopesReaderCanProveIt`.
 
 **Cost.** An envelope grows by about 100 bytes. A reporter of an earlier release cannot answer or delete with a new token, and an inbox process of one does not narrow it. `reporter delete --message` searches the streams for its tip.
 
-**What stays** (`TestKnownBugTokenTooWide`). A token fetches every envelope, since only trying a key shows whose one is. Whoever has one tip of a stream can delete the tips and replies there whose envelopes have no proof, which are from before the sixth release.
+**What stays** (`TestKnownBugTokenTooWide`). A token fetches every envelope, since only trying a key shows whose one is.
 And whoever can open all of a stream's tips can end an unfinished upload that is for a colleague alone. That has had no receipt, so its source still has the file.
 
 **The argument, checked** by a model that did not write it. It holds for an envelope's start, which is all that a key must be tried on. The rest of a long one could need a proof, which has not been tried.
@@ -39,3 +39,6 @@ In any other stream, `reporter delete` takes the reporter's own tips and receive
 A reporter's program of the sixth release sends no such proofs, so it must be upgraded to delete a stream, as the error says.
 
 **A test was replaced.** In `TestSealedNewsroom`, a reporter withdrew a colleague's two replies in a stream with tips for that colleague alone. That is now refused, and the same token withdraws both with the colleague's key.
+
+**Third fix.** Whoever had one tip of a stream could still delete the envelopes there that have no proof, which are from before the sixth release. Those now take [the key of age's header check](junk-cannot-be-deleted.md), which only their readers can derive.
+Its cost is that a reporter's program must be upgraded to delete them, and that such a file among the replies can be withdrawn only by whoever can open every tip. The test of proofs had expected the stream's proof to serve for them, and now expects a refusal.

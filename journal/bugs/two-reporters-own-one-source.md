@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** There is none.
 
 **Tests.** `TestATakeWinsOverOneThatItsWriterCannotRead`, `TestOnlyTheWinnerOfTwoTakesIsShown` and `TestTakingNeedsOneClickAndTakingOverAWord`.
+
+**Found by the tester of that fix,** a model. A Take that no colleague could open outlasted the deletion of all the tips. It now goes with its writer's tips (`TestATakeThatNoColleagueCanReadGoesWithItsTips`).

@@ -326,7 +326,9 @@ func (c *reporterReplyCommand) Run(ctx context.Context, parent *reporterCommand)
 		return err
 	}
 	defer remember(t.desk)
-	if since, _ := t.desk.Overdue(); c.AcceptOverdue {
+	if c.AcceptOverdue {
+		parent.fetchMasthead(ctx)
+		since, _ := t.desk.Overdue()
 		t.desk.AcceptOverdue(since)
 	}
 	key := cmp.Or(c.Key, rand.Text()[:10])

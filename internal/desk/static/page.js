@@ -258,7 +258,7 @@ const makeSentFile = ({name, size}) => element("div", "row", element("bdi", "", 
 function makeEntry(id, entry) {
   const {kind, by, owner, hidden, file} = entry, time = showTime(entry.time);
   const caveat = entry.outsider ? ", who could read none of these tips" : by && entry.former ? ", with a key that is now revoked" : "";
-  if (kind === "unsent") return element("li", "card remark", `You began to send ${plainName(file.name)} (${showSize(file.size)}). It is not saved, so the source does not have it. ${time}`);
+  if (kind === "unsent") return element("li", "card remark", `You began to send ${plainName(file.name)} (${showSize(file.size)}). It is not saved, so the source does not have it, unless the inbox has since been restored. ${time}`);
   if (owner !== undefined) {
     const act = kind === "keys" ? "let " + who(owner) + " read this source" : !owner ? "let go of this source" : owner === by ? "took this source" : "handed this source to " + who(owner);
     return element("li", "turn soft", `${Who(by)} ${act}${caveat}. ${time}`);
