@@ -4,11 +4,6 @@ package core
 
 import "testing"
 
-// The second copy of a write goes back to a snapshot, which leaves no evidence, and the first never learnt of its commit.
-func TestKnownBugEveryCopyIsGoneButAnUnsureOne(t *testing.T) {
-	loseALastWrite(t, (*machine).startOn)
-}
-
 // Both copies of a write go back to snapshots, and the third replica has seen nothing since those were taken.
 func TestKnownBugEveryCopyIsGoneUnseenByTheThird(t *testing.T) {
 	if s := afterTwoReboots(0, true); !s.outcome() {

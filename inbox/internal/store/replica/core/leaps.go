@@ -14,7 +14,7 @@ import (
 
 const (
 	termLeap = 1 << 10
-	// heldLeap is the least with evidence of a loss.
+	// heldLeap is the least with evidence of a loss, when the third may be ahead by any number of terms.
 	heldLeap = termLeap * termLeap
 	// maxLeaps are remembered, the latest.
 	maxLeaps = 1 << 10
@@ -73,10 +73,10 @@ func (s *storage) history() history {
 }
 
 // straysFrom reports whether a history keeps an entry that another's leaps have given up. That an entry is committed
-// is synced only with the next. So after evidence of a loss, one that may have been committed is kept too.
+// is synced only with the next. So one that may have been committed is kept too.
 func (h history) straysFrom(others []leap) bool {
 	return h.commit.Index > 0 && slices.ContainsFunc(others, func(l leap) bool {
-		return l.excludes(h.commit) || h.bypasses(l) || l.Term >= l.From.Term+heldLeap && h.endsInAWritePast(l)
+		return l.excludes(h.commit) || h.bypasses(l) || h.endsInAWritePast(l)
 	})
 }
 

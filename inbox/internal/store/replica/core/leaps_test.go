@@ -162,6 +162,12 @@ func TestAReturningDiskKeepsALastWriteThatAnOldDiskLost(t *testing.T) {
 	loseALastWrite(t, func(m *machine, old *disk) { m.kill(); m.disk = old; m.start() })
 }
 
+// The second copy of a write goes back to a snapshot, which leaves no evidence, and the first never learnt of its commit.
+func TestAReturningDiskKeepsALastWriteThatASnapshotLost(t *testing.T) {
+	t.Parallel()
+	loseALastWrite(t, (*machine).startOn)
+}
+
 func loseALastWrite(t *testing.T, goBack func(*machine, *disk)) {
 	inCalm(t, func(s *sim, away, a, behind *machine) {
 		s.pass(time.Second)
