@@ -1,7 +1,9 @@
 package core
 
 import (
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -31,19 +33,31 @@ func (r *Replica) start(c Config) {
 	kept, found := c.Token, r.log.Token
 	r.weighDoubt(c)
 	r.out, r.savedPartner, r.decided = true, c.Partner, c.Decided
-	r.log.Token = raftlog.Token{Process: r.rand.Uint64() | 1}
-	if r.identify(); kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs && r.doubt.Evidence == 0 && !r.log.Retired {
+	r.log.Token = successorOf(found, r.rand.Uint64())
+	if r.identify(); vouchesFor(kept, found) && r.doubt.Evidence == 0 && !r.log.Retired {
 		for i, p := range r.peers {
 			if p.passes = c.Passes[i]; p.id == c.Partner {
 				r.leftOut, r.offeredAt, r.paired, r.out = r.other(p), r.uptime(), true, false
 			}
 		}
+		r.saveToken(r.log.Token) // which fits the log both before and after it is rewritten
 		r.join()
 	} else {
 		r.wait()
 	}
 	r.rewrite()
 	r.noteCommit()
+}
+
+// successorOf returns a new process's token. Half of its number is drawn, and half names the last sync that it found.
+func successorOf(found raftlog.Token, drawn uint64) raftlog.Token {
+	name, _ := binary.Append(nil, binary.BigEndian, found) // its size is fixed
+	return raftlog.Token{Process: uint64(crc32.Checksum(name, castagnoli))<<32 | uint64(uint32(drawn)) | 1}
+}
+
+// vouchesFor reports whether a log has every sync of a token's process. If that has made none, the log may be as it found it.
+func vouchesFor(kept, found raftlog.Token) bool {
+	return kept.Process != 0 && kept.Process == found.Process && kept.Syncs <= found.Syncs || kept == successorOf(found, kept.Process)
 }
 
 // wait begins rules 2 and 3.

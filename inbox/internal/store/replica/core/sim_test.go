@@ -195,9 +195,12 @@ func (s *sim) await(limit time.Duration, done func() bool) bool {
 func (s *sim) pass(d time.Duration) { s.await(d, func() bool { return false }) }
 
 // start ends any process that runs, and begins another.
-func (m *machine) start() {
+func (m *machine) start() { m.startWithFuse(0) }
+
+// startWithFuse leaves no process if the disk's fuse blows during the start.
+func (m *machine) startWithFuse(fuse int) {
 	s, d, p := m.sim, m.disk, &process{machine: m, syncs: m.disk.syncs}
-	m.process, m.pausedUntil, d.fuse, d.blown = nil, 0, 0, false
+	m.process, m.pausedUntil, d.fuse, d.blown = nil, 0, fuse, false
 	log, known := raftlog.New(d, ""), cmp.Or(d.notice.Roster, firstRoster)
 	saved, err := raftlog.Read(d, "")
 	if roster, retired := RosterOf(saved, known); roster.SeatOf(m.number) == 0 && !retired {
@@ -211,7 +214,9 @@ func (m *machine) start() {
 	if d.state.marked = s.compare; err == nil {
 		p.replica, err = New(Config{Self: m.number, Roster: known, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Decided: m.decided, Doubt: d.doubt})
 	}
-	if err != nil {
+	if d.blown {
+		return
+	} else if err != nil {
 		s.fail("replica %d does not start: %v", m.id, err)
 		return
 	}
