@@ -122,12 +122,32 @@ type savedChanges struct {
 	Length uint8
 }
 
-// digestNote is the key of a first write, whose value is the digest of the last entry that was cut, and the leaps before it.
-const digestNote = 4
+// firstNote is the key of each record's first write. Its value is the digest of the last entry that was cut, the leaps before
+// that entry if the record begins a log, and a recollection.
+const firstNote = 4
+
+// note returns that write.
+func (r *Replica) note(leaps []leap) []byte {
+	value := appendLeaps(binary.BigEndian.AppendUint64(nil, r.log.cutDigest), leaps)
+	value, _ = binary.Append(value, binary.BigEndian, recollection{r.decided, r.witnessed}) // its size is fixed
+	return appendWrites(nil, []kv.Pair{{Key: []byte{firstNote}, Value: value}})
+}
+
+// parseNotes returns the zero value for each part of that write that an earlier release has not saved.
+func parseNotes(notes []byte) (digest uint64, leaps []leap, found recollection, others []kv.Pair) {
+	pairs, _ := parseWrites(notes)
+	if len(pairs) == 0 || pairs[0].Key[0] != firstNote {
+		return 0, nil, found, pairs
+	}
+	size, _ := binary.Decode(pairs[0].Value, binary.BigEndian, &digest)
+	leaps, rest, _ := parseLeaps(pairs[0].Value[size:])
+	_, _ = binary.Decode(rest, binary.BigEndian, &found)
+	return digest, leaps, found, pairs[1:]
+}
 
 // notes returns that write and what the peers have missed, to be saved with a cut.
 func (r *Replica) notes() []byte {
-	notes := appendWrites(nil, []kv.Pair{{Key: []byte{digestNote}, Value: appendLeaps(binary.BigEndian.AppendUint64(nil, r.log.cutDigest), r.log.cutLeaps)}})
+	notes := r.note(r.log.cutLeaps)
 	for _, p := range r.peers {
 		if p.missed == nil || p.missed.length == 0 {
 			continue
@@ -144,12 +164,8 @@ func (r *Replica) notes() []byte {
 
 // readNotes ignores what it cannot read, which only makes a snapshot whole.
 func (r *Replica) readNotes(notes []byte) {
-	pairs, _ := parseWrites(notes)
-	if len(pairs) > 0 && pairs[0].Key[0] == digestNote {
-		size, _ := binary.Decode(pairs[0].Value, binary.BigEndian, &r.log.cutDigest)
-		r.log.cutLeaps, _, _ = parseLeaps(pairs[0].Value[size:])
-		pairs = pairs[1:]
-	}
+	var pairs []kv.Pair
+	r.log.cutDigest, r.log.cutLeaps, _, pairs = parseNotes(notes)
 	missed := everything()
 	for _, pair := range pairs {
 		var head savedChanges

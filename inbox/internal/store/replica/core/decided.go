@@ -1,6 +1,9 @@
 package core
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Two bad disks can take both copies of a write, and the guard then lets the group go on. But it must not serve as if
 // nothing had happened. So replicas remember how far the group, and each peer, had come. They doubt once the logs have
@@ -10,6 +13,52 @@ import "fmt"
 type Decision struct {
 	Store uint64 // a token may outlast its store
 	Entry tip
+}
+
+// remembering is a replica's own.
+type remembering struct {
+	decided   Decision // the latest that any replica has told of
+	witnessed Decision // what that was when this replica last took part
+	noted     Decision // what it was at the last sync
+	notedAt   int
+}
+
+// recollection goes with each record of the log, and so outlasts a reboot.
+type recollection struct{ Decided, Witnessed Decision }
+
+// recall is part of a start. A token's decision is the later one.
+func (r *Replica) recall(c Config) {
+	_, _, found, _ := parseNotes(c.Saved.LastNotes)
+	r.decided, r.witnessed = cmp.Or(c.Decided, found.Decided), found.Witnessed
+}
+
+// syncDecided follows each tick. It syncs a decision that the log lacks, unless entries come often enough to carry it.
+func (r *Replica) syncDecided() {
+	if r.decided != r.noted && r.log.end().Before(r.decided.Entry.Position) && r.now-r.notedAt >= reportTicks {
+		r.save(r.file.Append, nil)
+	}
+}
+
+// witness follows each change of the decision.
+func (r *Replica) witness() {
+	isLeftOutBy := func(p *peer) bool { return ID(p.stamp.LeftOut) == r.id || p.pairedFrom != tip{} }
+	if !r.out && !isLeftOutBy(r.peers[0]) && !isLeftOutBy(r.peers[1]) {
+		r.witnessed = r.decided
+	}
+}
+
+// judgePair needs none of the entries that a pair has cut since it began. It began after this replica last took part, and
+// one of the two then had all that was decided, unless both have gone back.
+func (r *Replica) judgePair() {
+	seen := r.witnessed.Entry
+	lacked := func(p *peer) bool {
+		from := p.pairedFrom
+		return from != tip{} && p.stamp.Decided.Store == r.witnessed.Store && from.Term < seen.Term+termLeap && (from.Before(seen.Position) || from.partsFrom(seen))
+	}
+	if r.out && seen.Index > 0 && lacked(r.peers[0]) && lacked(r.peers[1]) {
+		r.witnessed = Decision{}
+		r.doubtAll()
+	}
 }
 
 // storeName differs among a store's replicas only until each knows all its founders.
@@ -62,6 +111,7 @@ func (r *Replica) readDecision(p *peer) {
 
 func (r *Replica) keepDecided(d Decision) {
 	r.decided = d
+	r.witness()
 	if err := r.world.SaveDecided(d); err != nil {
 		r.halt(fmt.Errorf("keeping what the replica knows to be decided: %w", err))
 	}

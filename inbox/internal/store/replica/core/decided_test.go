@@ -93,6 +93,12 @@ func TestAShardIsHeldIfBothCopiesOfAWriteGoBack(t *testing.T) {
 			onlyHears(s, third)
 			third.start()
 		},
+		"has heard, and reboots": func(s *sim, third *machine) {
+			onlyHears(s, third)
+			s.pass(time.Second / 2)
+			third.passes = [2]Passes{}
+			third.startOn(third.disk.image(nil))
+		},
 		"is cut off": func(s *sim, third *machine) {
 			s.expect(s.commits(time.Second), "nothing is committed")
 			s.pass(time.Second)
@@ -170,6 +176,52 @@ func TestAThirdThatReturnsLateHoldsTwoThatWentBackWithTheirMemory(t *testing.T) 
 		third.cutOff(0)
 		s.expect(s.await(5*time.Second, func() bool { return s.leader() != nil && s.leader().replica.AskOld() == WentBack }), "the shard is not held")
 	})
+}
+
+// The two have passed the lost writes' places in the same term, and have cut their logs.
+func TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range map[string]func(*machine){
+		"it ran on":   func(*machine) {},
+		"it restarts": (*machine).start,
+		"it reboots":  func(m *machine) { m.passes = [2]Passes{}; m.startOn(m.disk) },
+	} {
+		for _, c := range []struct{ lost, heard int }{{0, 1}, {2, 0}, {40, 0}, {40, 5}} {
+			t.Run(fmt.Sprintf("%s with %+v", name, c), func(t *testing.T) {
+				inCalm(t, func(s *sim, a, b, third *machine) {
+					s.pass(time.Second)
+					s.await(time.Second, func() bool { return a.canFreeze() && b.canFreeze() })
+					thaws, before := []func(bool){a.freezeNow(), b.freezeNow()}, s.latest
+					for i := range c.lost + c.heard {
+						s.loses = func(_, to *machine, f frame) bool {
+							return i >= c.lost && to == third && len(f.message.GetEntries()) > 0
+						}
+						s.expect(s.commit(time.Second, lateWrite), "nothing is committed")
+					}
+					s.pass(Tick)
+					third.cutOff(time.Hour)
+					a.kill()
+					b.kill()
+					s.pass(Tick)
+					thaws[0](true)
+					thaws[1](true)
+					s.loses, s.latest = nil, before
+					clear(s.digests)
+					for range 300 {
+						s.expect(s.commits(5*time.Second), "the two do not go on")
+					}
+					s.missErasing(0)
+					s.expect(min(a.replica.log.Cut.Index, b.replica.log.Cut.Index) > third.replica.decided.Entry.Index, "a log is not cut")
+					clear(s.digests)
+					comeBack(third)
+					third.cutOff(0)
+					s.expect(s.await(5*time.Second, func() bool { return s.leader() != nil && s.leader().replica.AskOld() == WentBack }), "the shard is not held")
+					s.pass(time.Second) // in which the other two may ask as well
+					s.expectResumed()
+				})
+			})
+		}
+	}
 }
 
 // No log has fallen back from what the third saw of it. One process knows that it has gone back, and one disk is empty.

@@ -47,7 +47,7 @@ type frame struct {
 	leaps    []leap // the sender's, with a greeting, a leader's probe or a first piece
 	writes   []byte // the piece's
 	receipt  receipt
-	entry    tip // that is told of
+	entry    tip // that is told of, or in a report the sender's leftAt
 }
 
 // raftFields are all that replicas need of a Raft message. Its ends are those of the link.
@@ -118,6 +118,9 @@ func (f frame) encodeApart() (head, body []byte) {
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, f.link.Dialer), f.link.Acceptor)
 	b, _ = binary.Append(append(b, 0), binary.BigEndian, f.fixed(&fields)) // each has a fixed size
 	b, _ = binary.Append(b, binary.BigEndian, &f.stamp)
+	if f.kind == kindReport {
+		b, _ = binary.Append(b, binary.BigEndian, &f.entry)
+	}
 	b[frameHeader-1] = byte(len(b) - frameHeader)
 	if f.hasLeaps() {
 		b = appendLeaps(b, f.leaps)
@@ -139,8 +142,11 @@ func parseFrame(b []byte) (f frame, err error) {
 	if err != nil {
 		return f, errFrame
 	}
-	if _, err := binary.Decode(b[frameHeader+fixed:end], binary.BigEndian, &f.stamp); err != nil {
+	stamped, err := binary.Decode(b[frameHeader+fixed:end], binary.BigEndian, &f.stamp)
+	if err != nil {
 		return f, errFrame
+	} else if f.kind == kindReport {
+		_, _ = binary.Decode(b[frameHeader+fixed+stamped:end], binary.BigEndian, &f.entry) // an earlier release sends none
 	}
 	if b = b[end:]; f.hasLeaps() {
 		if f.leaps, b, err = parseLeaps(b); err != nil {

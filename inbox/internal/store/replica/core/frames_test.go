@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"encoding/binary"
 	"reflect"
 	"slices"
 	"testing"
@@ -21,7 +22,7 @@ func someFrames() (frames [][]byte) {
 		{kind: kindDial, link: linkID{Dialer: 3}},
 		{kind: kindGreeting, greeting: greeting{Term: 2, End: tip{raftlog.Position{Term: 2, Index: 9}, 1}}},
 		{kind: kindRoster, greeting: greeting{Roster: firstRoster.Moved(2, 4), Introduced: true}},
-		{kind: kindReport, report: report{Commit: 9, Phase: Current, Timing: timing{Clock: 7, Echo: 5, Lags: true}}},
+		{kind: kindReport, entry: tip{raftlog.Position{Term: 1, Index: 9}, 1}, report: report{Commit: 9, Phase: Current, Timing: timing{Clock: 7, Echo: 5, Lags: true}}},
 		{kind: kindHeard, stamp: stamp{Uptime: time.Hour, Echo: 1, stance: stance{LeftOut: 3, Counts: true}}},
 		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, leaps: []leap{{Term: termLeap}}, writes: entry[1:]},
 		{kind: kindTell, entry: tip{raftlog.Position{Term: 1, Index: 9}, 1}},
@@ -120,5 +121,18 @@ func TestAdditionsToAFrameAreSkipped(t *testing.T) {
 	later[frameHeader-1] += byte(len("new"))
 	if got, err := parseFrame(later); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAReportIsReadWithAndWithoutItsPairsBeginning(t *testing.T) {
+	t.Parallel()
+	sent := frame{kind: kindReport, report: report{Commit: 9}, entry: tip{raftlog.Position{Term: 1, Index: 7}, 1}}
+	encoded := sent.encode()
+	if got, err := parseFrame(encoded); err != nil || got.entry != sent.entry {
+		t.Errorf("it is read as %+v: %v", got.entry, err)
+	}
+	encoded[frameHeader-1] -= byte(binary.Size(sent.entry))
+	if got, err := parseFrame(encoded[:len(encoded)-binary.Size(sent.entry)]); err != nil || got.report != sent.report || got.entry != (tip{}) {
+		t.Errorf("an earlier release's is read as %+v: %v", got, err)
 	}
 }

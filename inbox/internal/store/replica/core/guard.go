@@ -32,7 +32,8 @@ const lostTicks = 3 * electionTicks
 func (r *Replica) start(c Config) {
 	kept, found := c.Token, r.log.Token
 	r.weighDoubt(c)
-	r.out, r.savedPartner, r.decided = true, c.Partner, c.Decided
+	r.out, r.savedPartner = true, c.Partner
+	r.recall(c)
 	r.log.Token = successorOf(found, r.rand.Uint64())
 	if r.identify(); vouchesFor(kept, found) && r.doubt.Evidence == 0 && !r.log.Retired {
 		for i, p := range r.peers {

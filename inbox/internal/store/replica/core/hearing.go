@@ -61,7 +61,14 @@ func (r *Replica) hearOf(t telling) {
 	r.Flush()
 	l := r.listener()
 	l.hear(t, r.world)
-	r.heardOf, r.decided = l.heardOf, l.decided
+	r.takeHeard(l)
+}
+
+func (r *Replica) takeHeard(l listener) {
+	if r.heardOf = l.heardOf; r.decided != l.decided {
+		r.decided = l.decided
+		r.witness()
+	}
 }
 
 // missesHeard reports whether a log with some end lacks what this replica has heard of. No rival outranks that.
@@ -119,7 +126,8 @@ func (r *Replica) whileListening(wait func()) {
 	defer func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		r.heardOf, r.decided, e.listener = e.listener.heardOf, e.listener.decided, listener{}
+		r.takeHeard(e.listener)
+		e.listener = listener{}
 	}()
 	wait()
 }

@@ -60,6 +60,10 @@ type peer struct {
 	met   bool // it has greeted this process, and taken its pass
 	floor tip  // its end, until this log reaches it
 
+	// Each is a log's end as a pair began, or the zero tip once the third may have come in again: see judgePair.
+	leftAt     tip // this replica's, as it did without the peer
+	pairedFrom tip // the peer's, as that did without this replica
+
 	report    report
 	committed uint64 // the most that it has reported since this replica last counted
 	heardAt   int
@@ -157,7 +161,7 @@ func (r *Replica) sendReport(p *peer) {
 		return
 	}
 	third := r.other(p)
-	r.send(p, Control, frame{kind: kindReport, report: report{
+	r.send(p, Control, frame{kind: kindReport, entry: p.leftAt, report: report{
 		Commit: r.log.Commit, Applied: r.applied.Index, Free: r.free, Phase: r.phase(),
 		Willing: r.phase() == Current && !r.leaving && !r.stuck(), HearsBoth: !slices.ContainsFunc(r.peers[:], r.silent),
 		Leader: uint8(r.leader()), Held: r.reportsHeld(), Excuses: r.excuses(p), Waits: r.waitsLongFor(p), Reached: r.doubt.Reached,
@@ -208,6 +212,7 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 	}
 	if f.kind == kindReport && f.stamp.Uptime > p.stamp.Uptime {
 		r.readReport(p, f.report, f.stamp)
+		p.pairedFrom = f.entry
 	}
 	if latest := r.readStamp(p, f.stamp); r.hasGoneBack(f.stamp.End) || r.hasGoneBack(f.stamp.Decided.Entry) {
 		r.Flush()
@@ -231,6 +236,7 @@ func (r *Replica) Receive(sender Machine, encoded []byte) {
 			r.takeMessage(p, m, f.stamp)
 		}
 	case kindReport:
+		r.judgePair()
 		r.readExchange(p, f.report.Exchange)
 	case kindPiece:
 		r.receivePiece(p, f.piece, f.leaps, f.writes)

@@ -53,6 +53,8 @@ func (r *Replica) savePair() {
 	partner := r.partner()
 	if !r.recovered() || r.isBehind() {
 		partner = 0
+	} else if partner != 0 && r.leftOut.leftAt == (tip{}) {
+		r.leftOut.leftAt = r.log.tip()
 	}
 	if partner == r.savedPartner {
 		return

@@ -98,7 +98,7 @@ func parse(content []byte) (log Record, _ error) {
 			}
 			log.Entries = append(log.Entries[:kept], next.Entries...)
 		}
-		log.Head, whole = next.Head, whole+size
+		log.Head, log.LastNotes, whole = next.Head, next.Notes, whole+size
 	}
 	if int64(whole) < synced {
 		return log, fmt.Errorf("is whole only for %d of its %d bytes", whole, synced)

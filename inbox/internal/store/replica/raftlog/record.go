@@ -39,8 +39,9 @@ type Head struct {
 type Record struct {
 	Head
 	Entries []*pb.Entry
-	// Notes are about what has been cut. Only those of a file's first record count.
-	Notes []byte
+	// Notes are the replica's own. Read returns those of the file's first record, which tell what has been cut, and
+	// in LastNotes those of its last. LastNotes are not written.
+	Notes, LastNotes []byte
 }
 
 // A record is its length, a checksum of that and of the rest, its head, its notes after their length, and its entries.
