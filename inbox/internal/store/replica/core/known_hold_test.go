@@ -7,23 +7,20 @@ import (
 	"time"
 )
 
-// The one that goes back is empty, and holds passes from before its peers rebooted. So they think that they went back too.
+// The leader's token tells of an entry that no log has. It was never confirmed, but the empty replica might have had it.
 func TestKnownBugNeedlessHold(t *testing.T) {
-	s := newSim(0, false, whole)
-	s.loses = func(_, _ *machine, f frame) bool { return f.kind == kindRaft }
-	s.pass(10 * time.Second)
-	back := toMemory(s.machines[2])
-	s.loses = nil
-	s.settle()
-	for _, m := range s.machines {
-		m.cutPower()
-	}
-	for _, m := range s.machines {
-		m.start()
-	}
-	s.settle()
-	back()
-	if s.outcome() || s.failure != nil {
-		t.Fatalf("one machine has gone back, and the shard is held: %v", s.failure)
-	}
+	inCalm(t, func(s *sim, leader, leaver, _ *machine) {
+		spare, _ := s.addSpares(100 * time.Millisecond)
+		s.loses = func(_, to *machine, f frame) bool { return to == spare && f.kind == kindRaft }
+		s.expect(s.move(leaver, spare, time.Second) && s.commits(5*time.Second), "the seat does not move")
+		s.pass(time.Second)
+		back := toOldFolder(leader)
+		s.loses = func(_, _ *machine, f frame) bool { return f.kind == kindRaft }
+		leader.transact(lateWrite)
+		s.pass(Tick)
+		back()
+		s.pass(Tick)
+		s.loses = nil
+		s.expect(!s.outcome(), "one machine has gone back, and the shard is held")
+	})
 }

@@ -8,8 +8,12 @@ import "fmt"
 // So a replica gives each peer a random pass with its reports, and a new one whenever the last has been echoed. A peer's
 // greeting echoes the last that it holds. One that this replica did not give shows that another has been in its place.
 
-// passStep bounds how far a pass is above the one before. Passes grow so that a late report takes none back.
-const passStep = 1 << 28
+const (
+	// passStep bounds how far a pass is above the one before. Passes grow so that a late report takes none back.
+	passStep = 1 << 28
+	// A series of passes begins anywhere below firstPasses, and takes two years to grow by seriesSpan.
+	firstPasses, seriesSpan = 1 << 63, 1 << 55
+)
 
 // Passes are what a replica keeps about one peer. Each is 0 until there is one.
 type Passes struct {
@@ -30,10 +34,10 @@ func (r *Replica) savePasses() {
 func (r *Replica) supplanted(p *peer, echo uint64) bool {
 	if echo == 0 || echo == p.passes.Echoed || echo == p.passes.Given {
 		return false
-	} else if 0 < p.passes.Given && p.passes.Given < echo { // or else it has rebooted, or the peer has gone back
-		r.wentBack = true
+	} else if 0 < p.passes.Given && p.passes.Given < echo && echo-p.passes.Given < seriesSpan {
+		r.wentBack = true // or else it has rebooted, or the peer has gone back, perhaps to an earlier series
 	}
-	p.passes.Echoed, p.passes.Given = echo, echo
+	p.passes.Echoed, p.passes.Given = echo, max(echo, p.passes.Given)
 	return true
 }
 
@@ -53,7 +57,11 @@ func (r *Replica) renewPasses() {
 	renewed := false
 	for _, p := range r.peers {
 		if p.greeted && p.passes.Given == p.passes.Echoed {
-			p.passes.Given, renewed = p.passes.Given+1+r.rand.Uint64N(passStep), true
+			step := uint64(passStep)
+			if p.passes.Given == 0 {
+				step = firstPasses
+			}
+			p.passes.Given, renewed = p.passes.Given+1+r.rand.Uint64N(step), true
 		}
 	}
 	if renewed {

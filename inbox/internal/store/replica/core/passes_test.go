@@ -61,3 +61,27 @@ func TestEndsThatAreOnDifferentLinksFindEachOtherAgain(t *testing.T) {
 		s.expect(s.commits(5*time.Second), "nothing is committed")
 	})
 }
+
+// The one that goes back is empty, and holds passes from before its peers rebooted.
+func TestAnEmptyReplicaThatGoesBackPastAPowerCutCausesNoHold(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := newSim(seed, false, whole)
+		s.loses = func(_, _ *machine, f frame) bool { return f.kind == kindRaft }
+		s.pass(10 * time.Second)
+		back := toMemory(s.machines[2])
+		s.loses = nil
+		s.settle()
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.settle()
+		back()
+		if s.outcome() || s.failure != nil {
+			t.Fatalf("seed %d: one machine has gone back, and the shard is held: %v", seed, s.failure)
+		}
+	}
+}
