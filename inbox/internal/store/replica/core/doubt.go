@@ -58,10 +58,18 @@ func (r *Replica) judgeDoubt() {
 	r.keepDoubt(d)
 }
 
-// tickDoubt ends a doubt once the peers have mended the disk, or the store is held.
+// endMendedDoubt follows each sync, so no doubt outlasts the recovery of a disk that the peers have mended.
+func (r *Replica) endMendedDoubt() {
+	if r.recovered() && !r.doubt.Unmended {
+		r.keepDoubt(Doubt{})
+	}
+}
+
+// tickDoubt also ends a doubt once the store is held.
 func (r *Replica) tickDoubt() {
+	r.endMendedDoubt()
 	held := r.heldIn != 0 && r.heldIn == r.log.Term || r.peers[0].report.Held || r.peers[1].report.Held
-	if r.counts() && (held || !r.doubt.Unmended) {
+	if r.counts() && held {
 		r.keepDoubt(Doubt{})
 	}
 }

@@ -192,6 +192,7 @@ func (r *Replica) synced() {
 	}
 	if r.proven = r.proven || r.recovered(); r.proven {
 		r.saveToken(r.log.Token)
+		r.endMendedDoubt()
 	}
 	if !r.stopping { // it then only erases, so the next process finds the pair as a kill would have left it
 		r.savePair()

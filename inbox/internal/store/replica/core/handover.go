@@ -3,6 +3,8 @@ package core
 import (
 	"cmp"
 	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -34,6 +36,7 @@ type balancer struct {
 type handOver struct {
 	heir    *peer
 	asked   bool
+	urgent  bool // the last entry cannot commit under this leader
 	beganAt int
 }
 
@@ -80,8 +83,11 @@ func (r *Replica) chooseHeir() {
 	if r.view.State == nil || r.handOver != nil {
 		return
 	}
-	var heir *peer
-	if r.leaving {
+	heir := r.bridge()
+	urgent := heir != nil
+	if urgent {
+		r.giveUp()
+	} else if r.leaving {
 		heir = r.anyHeir()
 	} else if a, b := r.peers[0], r.peers[1]; r.steadyFor >= second && r.cramped(r.free, a.report.Free, b.report.Free) {
 		heir, r.steadyFor = cmp.Or(r.firstPeer(r.isFit), r.firstPeer(r.keepsUp)), 0
@@ -93,7 +99,7 @@ func (r *Replica) chooseHeir() {
 		heir, r.steadyFor, r.doublings, r.wentAt = r.peer(homeID), 0, min(r.doublings+1, mostDoublings), r.now
 	}
 	if heir != nil {
-		r.handOver = &handOver{heir: heir, beganAt: r.now}
+		r.handOver = &handOver{heir: heir, urgent: urgent, beganAt: r.now}
 	}
 }
 
@@ -123,10 +129,13 @@ func (r *Replica) firstPeer(fits func(*peer) bool) *peer {
 // askHeir reports whether it has asked Raft to hand over, which it does once.
 func (r *Replica) askHeir() bool {
 	h := r.handOver
-	if h.asked || r.commit != nil && r.commit.number != 0 {
+	if h.asked || !h.urgent && r.commit != nil && r.commit.number != 0 {
 		return false
 	}
-	h.asked = true
-	r.node.TransferLeader(h.heir.id)
+	if h.asked = true; h.urgent { // Raft has not been given the heir's acknowledgement
+		r.sendRaft([]*pb.Message{{Type: pb.MsgTimeoutNow.Enum(), To: new(h.heir.id), Term: new(r.log.Term)}})
+	} else {
+		r.node.TransferLeader(h.heir.id)
+	}
 	return true
 }

@@ -51,16 +51,18 @@ type stance struct {
 
 // contact is what a replica knows of a peer's time. All but the stamp and its anchor outlast a link.
 type contact struct {
-	stamp    stamp            // the latest
-	anchor   time.Duration    // the peer's uptime when it first gave the stamp's echo
-	echo     time.Duration    // the latest, or else when this process started
-	lastSign time.Duration    // when any frame last came, or this process started
-	promised time.Duration    // until when this replica does not do without it
-	delays   [2]time.Duration // the greatest age of an echo as the next came, in the last period and in this
-	sawThird time.Duration    // the third replica was running at this time, by the peer's word
-	end      tip              // by its latest greeting or stamp
-	backAt   time.Duration    // when its echoes last began again
-	givenUp  bool             // the operator has let this replica do without its answer
+	stamp     stamp            // the latest
+	anchor    time.Duration    // the peer's uptime when it first gave the stamp's echo
+	echo      time.Duration    // the latest, or else when this process started
+	lastSign  time.Duration    // when any frame last came, or this process started
+	promised  time.Duration    // until when this replica does not do without it
+	delays    [2]time.Duration // the greatest age of an echo as the next came, in the last period and in this
+	sawThird  time.Duration    // the third replica was running at this time, by the peer's word
+	end       tip              // by its latest greeting or stamp
+	backAt    time.Duration    // when its echoes last began again
+	shunnedAt time.Duration    // since when it is promised nothing, or 0
+	quickFor  int              // ticks in which its round trips have been short
+	givenUp   bool             // the operator has let this replica do without its answer
 }
 
 // lease is a replica's own.
@@ -98,7 +100,11 @@ func (r *Replica) answers(p *peer) bool { return r.reaches(p, p.stamp.Lease) }
 
 func (r *Replica) stampFor(p *peer) stamp {
 	s := stamp{Uptime: r.uptime(), Echo: p.stamp.Uptime, Lease: p.lease(), End: r.log.tip(), Term: r.log.Term, Decided: r.decided, Behind: r.isBehind(), stance: r.stance()}
-	p.promised = max(p.promised, p.lastSign+s.Lease+s.Lease/driftParts)
+	if p.shunnedAt != 0 {
+		s.Lease = 0
+	} else {
+		p.promised = max(p.promised, p.lastSign+s.Lease+s.Lease/driftParts)
+	}
 	if r.aside {
 		r.outAt = s.Uptime
 	}
@@ -114,6 +120,7 @@ func (r *Replica) goOut() {
 	r.out, r.outAt, r.heardOf = true, r.uptime(), tip{}
 	r.leaveOut(nil)
 	for _, p := range r.peers {
+		p.shunnedAt = 0
 		p.heard = raftlog.Position{} // it may lose that in a restart
 	}
 }

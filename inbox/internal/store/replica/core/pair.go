@@ -81,11 +81,14 @@ func (r *Replica) leaveOut(third *peer) {
 
 // canDoWithout goes by the promise more than by ticks, of which a slow replica misses many.
 func (r *Replica) canDoWithout(p *peer) bool {
-	return p.stamp.Aside || r.now-p.heardAt > freshTicks && r.clock > max(p.promised, p.lastSign+leastLease+leastLease/driftParts)
+	since, missed := r.missedSince(p)
+	return p.stamp.Aside || missed && r.clock > max(p.promised, since+leastLease+leastLease/driftParts)
 }
 
 // reviewStance follows each tick, and each stamp.
 func (r *Replica) reviewStance() {
+	r.reviewShunning(r.peers[0])
+	r.reviewShunning(r.peers[1])
 	if !r.isAskedAside() {
 		r.askedAt = 0
 	} else if r.askedAt == 0 {
@@ -139,6 +142,9 @@ func (r *Replica) standNow() {
 
 // standInPair spares a new pair all but one round of an election if one of the two is slow, since each round waits for that one.
 func (r *Replica) standInPair(partner *peer) {
+	if r.leader() == r.leftOut.id {
+		_ = r.node.ForgetLeader() // which cannot fail
+	}
 	own, theirs := r.log.end(), partner.stamp.End.Position
 	switch {
 	case r.leader() != 0 || r.node == nil:
@@ -159,7 +165,7 @@ func (r *Replica) stepsAside() bool {
 	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() }
 	serves := func(p *peer) bool { return r.reaches(p, lately) && p.stamp.Counts }
 	switch leaver := r.dueToMove(); {
-	case r.node == nil || r.isHeld():
+	case r.node == nil || r.isHeld() || r.hasResigned() && !r.paired:
 		return true
 	case r.out && (!answers(a) || !answers(b)): // a leader may only have been held up
 		return !r.leads() || r.clock-r.outAt > lately
@@ -167,7 +173,7 @@ func (r *Replica) stepsAside() bool {
 		return false
 	case leaver != 0:
 		return leaver == r.id
-	case r.isCutFrom(a) || r.isCutFrom(b), r.isTooLateFor(a) || r.isTooLateFor(b):
+	case r.makesWayFor(a) || r.makesWayFor(b):
 		return true
 	case !r.out && (!serves(a) || !serves(b)):
 		return false
@@ -186,6 +192,15 @@ func (r *Replica) isAskedAside() bool {
 
 // isAlone reports whether each peer has for some time been silent or aside. Raft cannot tell, since one that is aside answers heartbeats.
 func (r *Replica) isAlone() bool { return r.now-r.backedAt > silentTicks }
+
+func (r *Replica) isInTheWayOf(p *peer) bool { return r.isCutFrom(p) || r.isTooLateFor(p) }
+
+// makesWayFor leaves time for the third to take the lead, if that finds nothing wrong with this replica.
+func (r *Replica) makesWayFor(p *peer) bool {
+	third := r.other(p)
+	isVouchedFor := p.quickFor < second && r.reaches(third, lately) && !third.told.Lags && third.report.Willing
+	return r.isInTheWayOf(p) && (r.aside || !isVouchedFor || r.wrongedFor > patienceTicks)
+}
 
 // isCutFrom reports whether this replica is the one to give way because its link to a peer that runs is broken.
 func (r *Replica) isCutFrom(p *peer) bool {
@@ -250,6 +265,8 @@ func (r *Replica) mayCommit(ack *pb.Message) bool {
 // takeMessage gives a peer's message to Raft, now or once the third replica has agreed.
 func (r *Replica) takeMessage(p *peer, m *pb.Message, s stamp) {
 	switch kind := m.GetType(); {
+	case isLeaders(m) && r.paired && p == r.leftOut: // it is late, and would put off the pair's election
+		return
 	case kind == pb.MsgHeartbeatResp && (!s.isWhole() || r.out || r.lastAsked.Before(roundOf(m))):
 		m.Context = nil // so it confirms no read
 	case kind == pb.MsgAppResp && !m.GetReject() && r.leads() && !r.mayCommit(m):

@@ -96,6 +96,7 @@ type machine struct {
 
 	byteTime      time.Duration // of entries and pieces on their way to it
 	lineBusyUntil [Classes]time.Duration
+	uplink        *uplink // if that is slow
 }
 
 // process is a World.
@@ -305,6 +306,9 @@ func (p *process) Send(to Machine, class Class, head []byte, body ...byte) {
 		m.lineBusyUntil[class] = max(m.lineBusyUntil[class], s.now) + time.Duration(len(encoded))*m.byteTime
 		queueing = m.lineBusyUntil[class] - s.now
 	}
+	if from.uplink != nil {
+		queueing += from.uplink.delay(s.now, to, class, len(encoded))
+	}
 	for again := true; again; again = s.chance(s.weather.repeat) {
 		delay := 2*time.Millisecond + s.upTo(time.Duration(1+s.weather.late*float64(time.Millisecond)))
 		if s.chance(s.weather.late) {
@@ -345,6 +349,9 @@ func (p *process) overhear(from *machine, encoded []byte, sentAt time.Duration) 
 
 func (p *process) IsSending(to Machine, class Class) bool {
 	s := p.machine.sim
+	if u := p.machine.uplink; u != nil && s.has(to) && s.now < u.busyUntil[to-1][class] {
+		return true
+	}
 	return s.has(to) && s.now < s.all[to-1].lineBusyUntil[class]
 }
 

@@ -1,0 +1,103 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+// uplink is a machine's slow outgoing line. Each connection queues by itself, and each class within it.
+type uplink struct {
+	latency      [mostMachines]time.Duration
+	byteTime     [Classes]time.Duration
+	stalledUntil [mostMachines]time.Duration
+	busyUntil    [mostMachines][Classes]time.Duration
+}
+
+func (u *uplink) delay(now time.Duration, to Machine, class Class, bytes int) time.Duration {
+	busy := &u.busyUntil[to-1][class]
+	*busy = max(*busy, now, u.stalledUntil[to-1]) + time.Duration(bytes)*u.byteTime[class]
+	return *busy - now + u.latency[to-1]
+}
+
+// stallUplink stops one connection or another for a while, as lost packets do.
+func (m *machine) stallUplink(longest time.Duration) {
+	if s, u := m.sim, m.uplink; u != nil {
+		a, b := m.others()
+		u.stalledUntil[pick(s, a, b).number-1] = s.now + s.upTo(longest)
+		s.after(s.upTo(2*longest), func() { m.stallUplink(longest) })
+	}
+}
+
+func evenly(latency time.Duration) (all [mostMachines]time.Duration) {
+	for i := range all {
+		all[i] = latency
+	}
+	return all
+}
+
+var slowUplinks = map[string]func(m *machine){
+	"is late": func(m *machine) { m.uplink.latency = evenly(500*time.Millisecond + m.sim.upTo(3*time.Second)) },
+	"is ever later": func(m *machine) {
+		m.uplink.byteTime = [Classes]time.Duration{pick(m.sim, time.Millisecond, 4*time.Millisecond), time.Second, time.Second}
+	},
+	"holds entries": func(m *machine) {
+		m.uplink.latency, m.uplink.byteTime[Entries] = evenly(500*time.Millisecond), time.Second
+	},
+	"is late to one": func(m *machine) {
+		a, _ := m.others()
+		m.uplink.latency[a.number-1] = time.Second + m.sim.upTo(3*time.Second)
+	},
+	"stalls": func(m *machine) { m.stallUplink(4 * time.Second) },
+	"is late, stalls and holds entries": func(m *machine) {
+		m.uplink.latency, m.uplink.byteTime[Entries] = evenly(500*time.Millisecond), 50*time.Millisecond
+		m.stallUplink(2 * time.Second)
+	},
+}
+
+// The slow machine dies at any moment, and the other two never have a fault.
+func TestOneSlowUplinkStopsNothing(t *testing.T) {
+	t.Parallel()
+	for name, slowDown := range slowUplinks {
+		t.Run("it "+name, func(t *testing.T) {
+			t.Parallel()
+			inCalmWith(t, *seeds/4, func(s *sim, leader, a, _ *machine) {
+				slow := pick(s, leader, leader, a)
+				s.load(100 * time.Millisecond)
+				s.pass(time.Second)
+				slow.uplink = new(uplink)
+				slowDown(slow)
+				gap := s.longestGap(func() { s.pass(s.upTo(20 * time.Second)) })
+				s.expect(gap < 7*time.Second, fmt.Sprint("writes wait for ", gap))
+				slow.kill()
+				inQueue := slow.uplink.latency[0] + slow.uplink.latency[1] + slow.uplink.latency[2] // which still arrives
+				s.expect(s.commits(7*time.Second+inQueue/3), "the two do not go on after its death")
+			})
+		})
+	}
+}
+
+// withSlowUplinks gives one machine at a time a slow outgoing line.
+func (w *storm) withSlowUplinks() {
+	w.lull = max(w.lull, pick(w.sim, time.Second, 10*time.Second))
+	for _, at := range []time.Duration{time.Second, 10 * time.Second} {
+		w.after(at, func() {
+			if w.chance(0.7) { // or else all three seem slow
+				w.weather = weather{}
+			}
+			slow := pick(w.sim, cmp.Or(w.leader(), w.machines[0]), pick(w.sim, w.machines[:]...))
+			slow.uplink = new(uplink)
+			slowUplinks[pick(w.sim, slices.Sorted(maps.Keys(slowUplinks))...)](slow)
+			w.counts["slow uplink"]++
+			w.after(8*time.Second, func() { slow.uplink = nil })
+		})
+	}
+}
+
+func TestSimulatedStormsWithSlowUplinks(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, []string{"write", "pair", "slow uplink"}, []string{"going back"}, (*storm).withMemories, (*storm).withSlowUplinks)
+}
