@@ -103,7 +103,10 @@ func (r *Replica) chooseHeir() {
 	}
 }
 
-func (r *Replica) anyHeir() *peer { return cmp.Or(r.firstPeer(r.keepsUp), r.firstPeer(r.couldLead)) }
+// anyHeir prefers one that would not at once hand over again.
+func (r *Replica) anyHeir() *peer {
+	return cmp.Or(r.firstPeer(r.isFit), r.firstPeer(r.keepsUp), r.firstPeer(r.couldLead))
+}
 
 // cramped reports whether a disk with so much free would refuse what the other two could take.
 func (r *Replica) cramped(free, other, third int64) bool {

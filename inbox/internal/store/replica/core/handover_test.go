@@ -26,6 +26,22 @@ func TestAHandOverTakesAFewRoundTrips(t *testing.T) {
 	}
 }
 
+func TestAStopBesideAFarReplicaCostsAFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{40 * time.Millisecond, 75 * time.Millisecond, 125 * time.Millisecond} {
+		inCalmWith(t, 30, func(s *sim, leader, far, near *machine) {
+			far.lag = lag
+			s.load(30 * time.Millisecond)
+			s.pass(s.upTo(6 * time.Second))
+			gap := s.longestGap(func() {
+				pick(s, leader, leader, near).stop()
+				s.pass(3 * time.Second)
+			})
+			s.expect(gap < leastLease, "writes wait for "+gap.String())
+		})
+	}
+}
+
 func TestAHandOverLeavesNoCommitInDoubt(t *testing.T) {
 	t.Parallel()
 	inCalm(t, func(s *sim, leader, _, _ *machine) {

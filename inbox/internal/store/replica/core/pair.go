@@ -182,12 +182,12 @@ func (r *Replica) stepsAside() bool {
 	return r.askedAt != 0 && min(a.echo, b.echo) > r.askedAt
 }
 
-// isAskedAside reports whether this replica is leaving, by its own wish or its leader's.
+// isAskedAside reports whether this replica is leaving, by its own wish or its leader's. No change of leader undoes its own.
 func (r *Replica) isAskedAside() bool {
 	spares := func(p *peer) bool {
 		return r.answers(p) && ID(p.report.Leader) == p.id && (p.report.Excuses || r.leaving)
 	}
-	return spares(r.peers[0]) || spares(r.peers[1])
+	return r.leaving && r.aside && r.askedAt != 0 || spares(r.peers[0]) || spares(r.peers[1])
 }
 
 // isAlone reports whether each peer has for some time been silent or aside. Raft cannot tell, since one that is aside answers heartbeats.
