@@ -318,3 +318,43 @@ func faultAtStep(t *testing.T, seed uint64, victim, step int, prepare func(*sim,
 	}
 	return left <= 0
 }
+
+// The leaver is a newcomer that is still empty, and only it remembers the roster.
+func TestStayersBelieveAnEmptyLeaverAboutTheirOwnMove(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, stayer, first *machine) {
+		leaver, next := s.addMachine(), s.addMachine()
+		s.waitsToBegin = true
+		s.loses = func(_, to *machine, f frame) bool { return to == leaver && f.kind == kindRaft }
+		s.expect(s.move(first, leaver, 5*time.Second), "the first move fails")
+		s.pass(time.Second)
+		leaver.disk.notice, _ = leader.replica.Notice()
+		leaver.start()
+		s.pass(time.Second)
+		back := toOldDisk(leader)
+		s.loses = func(_, to *machine, _ frame) bool {
+			return to == stayer && stayer.replica.moving() != 0 && leader.replica.log.Commit > stayer.replica.log.Commit
+		}
+		s.expect(s.move(leaver, next, 5*time.Second), "the second move fails")
+		s.expect(s.await(time.Second, func() bool { return leaver.replica.log.Retired }), "the leaver does not retire")
+		s.loses = nil
+		back()
+		s.pass(time.Second)
+		next.disk.notice, _ = stayer.replica.Notice() // as gossip would tell it
+		next.start()
+		s.expect(s.commits(5*time.Second), "both stayers run, and serve nothing")
+	})
+}
+
+func TestAnEmptyReplicaOfAnotherStoreFinishesNoMove(t *testing.T) {
+	t.Parallel()
+	inCalm(t, func(s *sim, leader, leaver, stayer *machine) {
+		s.loses = func(_, to *machine, f frame) bool { return to == stayer && len(f.message.GetEntries()) > 0 }
+		leader.askMove(leaver.id, s.addMachine(), func(error) {})
+		r := leader.replica
+		s.expect(s.await(time.Second, func() bool { _, index := r.log.unfinishedMove(); return index != 0 }), "no move is proposed")
+		proposed, _ := r.log.unfinishedMove()
+		r.Receive(leaver.number, frame{kind: kindRoster, greeting: greeting{Origin: r.log.Origin + 1, Roster: proposed}}.encode())
+		s.expect(r.log.Roster == firstRoster, "it takes a roster that was never committed")
+	})
+}

@@ -80,12 +80,20 @@ func (r *Replica) Hear(n Notice) {
 	}
 }
 
-// learnRoster is M3. Only an empty replica believes one that is not bound.
+// learnRoster is M3. An empty replica believes any other. One that is bound believes an empty one only about the move
+// in its own log, and only if that one had the roster from this store, as its origin shows.
 func (r *Replica) learnRoster(told Roster, store holding) {
 	own := r.holding()
-	if told.Version() > r.log.Roster.Version() && told.IsValid() && (store.bound || !own.bound) && !own.excludes(store) && !r.stopping {
-		r.takeRoster(told)
+	if told.Version() <= r.log.Roster.Version() || !told.IsValid() || own.excludes(store) || r.stopping {
+		return
 	}
+	if proposed, _ := r.log.unfinishedMove(); own.bound && !store.bound && (told != proposed || store.origin != own.origin) {
+		return
+	} else if !own.bound && told.SeatOf(r.self) == 0 {
+		r.Flush()
+		r.log.Origin = store.origin
+	}
+	r.takeRoster(told)
 }
 
 // sharesRoster reads what a frame shows of its sender's roster, and reports whether the rest of it may be used.
