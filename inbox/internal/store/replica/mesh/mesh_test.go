@@ -247,3 +247,17 @@ func TestAMachineOfAnEarlierReleaseCannotConnect(t *testing.T) {
 		})
 	}
 }
+
+// On a slow line, heartbeats would otherwise fall ever further behind.
+func TestSmallMessagesGetAChunksWorthOfEachTurn(t *testing.T) {
+	t.Parallel()
+	const heartbeats, small = 100, 250
+	o := newOutbox()
+	o.add(Channel{Number: 1}, make([]byte, 4<<20))
+	for range heartbeats {
+		o.add(Channel{Number: 2}, make([]byte, small))
+	}
+	if sizes, after := drain(o); sizes[heartbeats-1] != small || after[heartbeats-1] > 5*chunkBytes {
+		t.Errorf("the last came after %d bytes", after[heartbeats-1])
+	}
+}

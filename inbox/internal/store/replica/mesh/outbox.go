@@ -16,7 +16,7 @@ const (
 	bulkShare = 8
 )
 
-// outbox gives channels a chunk each in turn.
+// outbox gives channels a chunk's worth each in turn, in however many messages.
 type outbox struct {
 	filled chan struct{}
 
@@ -31,6 +31,7 @@ type line struct {
 	channel     Channel
 	messages    deque.Deque[outgoing]
 	sent, bytes int // of the first message, and of all
+	inTurn      int // the bytes that it has sent since it last gave way
 }
 
 // outgoing is a message in two parts, so that several can share a body.
@@ -91,15 +92,17 @@ func (o *outbox) fill(b []byte) []byte {
 		if o.turns++; o.chat.Len() == 0 || o.bulk.Len() > 0 && o.turns%bulkShare == 0 {
 			next = &o.bulk
 		}
-		l := next.Pop()
+		l := *next.At(0)
 		rest := l.messages.At(0).size() - l.sent
 		b = l.messages.At(0).appendPart(appendHeader(b, l.channel, rest), l.sent, l.sent+min(rest, chunkBytes))
 		if l.sent += chunkBytes; rest <= chunkBytes {
 			cost := overhead + l.messages.Pop().size()
 			l.sent, l.bytes, o.bytes = 0, l.bytes-cost, o.bytes-cost
 		}
-		if l.messages.Len() > 0 {
-			next.Push(l)
+		if l.inTurn += min(rest, chunkBytes); l.inTurn >= chunkBytes || l.messages.Len() == 0 {
+			if next.Pop().inTurn = 0; l.messages.Len() > 0 {
+				next.Push(l)
+			}
 		}
 	}
 	return b
