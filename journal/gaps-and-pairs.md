@@ -14,7 +14,7 @@
 | A read waits for the entry that is in the log as its round is answered. | `serve.go` | A leader that went back in mid-commit hides a write that it had confirmed. |
 | Greetings, probes and snapshots carry the entries from which two went on without a third. A replica whose history does not fit them has no link, and halts. | `leaps.go` | [A returning disk is overwritten](bugs/returning-disk-is-overwritten.md), or its state diverges. |
 
-A replica steps aside when it stops, cannot hear within a second, or has lost its link to the leader. So a restart costs no wait. One that is out takes only committed entries.
+A replica steps aside when it stops, cannot hear within a second, or has lost its link to the leader and [the third cannot take over](slow-uplinks.md). So a restart costs no wait. One that is out takes only committed entries.
 A fork is noticed, and not prevented. Only one of two rivals can be committed, since no replica hears of both. The three logs' ends show which one lost, and a replica drops that one.
 
 ## Options

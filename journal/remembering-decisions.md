@@ -8,8 +8,9 @@ No vote or commit rests on this memory, so the protocol and its model are unchan
 
 | What is remembered | The evidence | Tests that fail without it |
 | --- | --- | --- |
-| The latest entry that was committed or heard of. Every frame carries it, and the token keeps it. | A leader commits a history without that entry. | 14 |
+| The latest entry that was committed or heard of. Every frame carries it, and the token and the log keep it. | A leader commits a history without that entry. | 14 |
 | What each peer had committed | A replica that was out finds that both peers lack that, or are empty. A peer whose token shows that some log has all that it had does not count. | 5 |
+| That entry as it was when this replica last took part | Both peers say that [their pair began before it](bugs/third-forgets-what-it-knew.md). | 1 |
 | That this process has gone back | A peer is empty. | 1 |
 
 A third that has heard of an entry which neither peer has now goes out, so that a leader can be elected and hold. Before, it waited until its next pause.
@@ -22,7 +23,7 @@ Each change of the latest entry costs one more write to memory, and each frame h
 | Keep the floor for good | Nothing is served wrongly, but all three run and no command can end the wait. Not built. |
 | Compare the peers' ends with that entry as a replica comes in | The two answers are of different times, so one bad disk after another could look like two. Two peers can also go on without the third's coming in. Not built. |
 | **Compare at the commit** | Chosen. With one bad disk every leader has every decided entry, so this needs no timing. |
-| Sync what was heard of | It would outlast a reboot, but the third only hears because its disk is slow. Not built. |
+| Sync what was heard of | Before the answer, it would make each commit wait for the slowest disk. It is now [synced soon afterwards](bugs/third-forgets-what-it-knew.md). |
 
 ## What failed
 
@@ -47,5 +48,5 @@ No answer may lack what the third has heard of or committed, unless the shard is
 
 A shard [may be held although nothing is gone](bugs/needless-hold.md), if two of its replicas are empty or old and the third was out. A newcomer that has yet to be filled counts as empty. That happens in 2 to 9% of the storms with moves, and in at most 1% of the others. The storms fail on any hold without a bad disk or memory.
 
-Two machines that both go back with their memory can pair up while the third is away. The hold then comes with the third's return, and only if their logs have not been cut since or their terms show it.
+Two machines that both go back with their memory can pair up while the third is away. The hold then comes with the third's return, unless their logs have been cut and one of them has restarted since.
 If no live replica knows anything later than the snapshots, [nothing can tell](bugs/every-copy-is-gone.md).

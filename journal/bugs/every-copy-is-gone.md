@@ -17,29 +17,27 @@ A store that has no table yet, as in its first run, has nothing that dates it. T
 **When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
 A reply whose source was away leaves no trace anywhere.
 
-**One copy may be left, and not know.** A leader crashes for good just after it has written an entry, the third replica is behind, and the operator runs `inbox resume --without`.
-In one history the second replica never had the entry, and the leader must catch up by itself if it ever returns. In the other it had, a receipt left, and its machine then went back to a snapshot. The leader should [halt and keep the entry](returning-disk-is-overwritten.md).
-All three disks are the same in both, since a commit is synced only with the next entry. The source of that message is told of its loss (`TestKnownBugEveryCopyIsGoneButAnUnsureOne`).
+**After `inbox resume --without`,** two survivors serve on the operator's word that neither has gone back. If one has, without a trace, they serve without the last writes until the dead machine returns. That one then [halts and keeps them](unsure-copy-is-replaced.md).
 
 **Two copies may go, and the third know nothing of them.** The third replica is cut off, and the power of the other two fails. In one history they had confirmed nothing meanwhile, and the shard must come back by itself.
 In the other they had, and both return to snapshots that are no older than all that the third has seen. The three then know the same (`TestTwoRebootsLookJustLikeTwoDisksThatWentBackUnseen`, `TestKnownBugEveryCopyIsGoneUnseenByTheThird`).
-If one of the two returns empty, the twin history has just that one bad disk. A third that had only heard of the write, and has rebooted too, likewise knows nothing. With [any evidence](../remembering-decisions.md) the shard is held.
+If one of the two returns empty, the twin history has just that one bad disk. With [any evidence](../remembering-decisions.md) the shard is held.
+
+**Two narrower cases stay by choice,** and are bugs. [What the third knows is now kept better](third-forgets-what-it-knew.md), and that file says why they are left.
+A third that has only heard of a write forgets it, if its power fails before its next sync. And two that went back with their memory go unnoticed, if they have cut their logs and one has restarted before the third returns.
 
 **The alternative** is to hold every store whose proof in memory is missing. That needs an operator after each power cut.
 
-**Test.** `TestKnownBugEveryCopyIsGone`.
+**Tests.** `TestKnownBugEveryCopyIsGone`, and for the two cases `TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower` and `TestKnownBugEveryCopyIsGoneFromAPairThatRestarts`.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds for snapshots and disk images, which keep the births too. It did not hold for an earlier release's copied files, and for a copy without its times it is a choice rather than a proof.
-
-**The case of the unsure copy, checked** by a model that did not write it. The three disks are the same, if the second replica reboots in both histories. But the two need different answers only by our choice.
-To halt would be safe in both, and would cost the first a refill by the operator. It would keep a copy to read by hand, and would not undo the loss: the two have by then served without the write, on an order whose condition was false.
 
 **Removed machines.** A tester of moves, a model, removed three machines and then booted all three from snapshots of their whole disks. They knew only each other, and served as a second inbox until a source's mark held them.
 `inbox.Connect` no longer calls them. A machine now also calls the peers' port at the inbox's `address` as it starts, unless its map has that very name. If the address leads to a present machine, the three learn of their removal within a round trip, and of the later counts of syncs (`TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress`).
 They do not wait for the answer, since the address may lead to no such port and every start would be slower. If the address has moved since their snapshots, or names one of them, they know of no other machine, and their disks are those of an inbox that has had a power cut.
 
-**All pairs, checked again** by a model that had seen none of this code. The snapshots, the unsure copy and the unseen two hold. The copy without its times does not.
+**All pairs, checked again** by a model that had seen none of this code. The snapshots and the unseen two hold. The copy without its times does not.
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
 So a program can tell such a copy once the store has a table, as it now does.
 
-**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, or new ones start on a plain copy of an earlier release's store that has no table yet, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later or has rebooted. Likewise `inbox resume --without` can give up a shard's last write for good, if a survivor went back to a snapshot. Restore with `inbox restore`.
+**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, or new ones start on a plain copy of an earlier release's store that has no table yet, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.

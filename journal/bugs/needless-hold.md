@@ -4,13 +4,12 @@ Status: open
 
 **Found by** the simulation's storms, and traced by a model that wrote none of the replicas.
 
-**How it shows.** The inbox is held as one that has gone back, and needs `inbox resume`, although only one machine went back and every write is there. It takes one of these.
+**How it shows.** The inbox is held as one that has gone back, and needs `inbox resume`, although only one machine went back and every write is there. It takes an old or empty disk while another replica of its shard is a newcomer that has yet to be filled (`TestKnownBugNeedlessHold`). The storms allow that.
 
-- A machine returns with an old or empty disk while another replica of its shard is a newcomer that has yet to be filled. The storms allow that.
-- A machine returns to a snapshot of its memory from when its replica was still empty, and a peer has since rebooted or been replaced (`TestKnownBugNeedlessHold`).
-  The passes that it holds are then ahead of that peer's, so the peer concludes that it has gone back itself, beside an empty disk.
-  The storms do not allow that, and so fail on a rare seed: 91000139 of `TestSimulatedStormsWithCleanStops/going_back`, and 91001723 of `TestSimulatedStormsWithMoves/going_back`.
+**Why it is left.** A replica that [finds two bad disks](../remembering-decisions.md) must hold, and here it sees what two would show. A needless hold costs time, and a missed one gives wrong answers.
 
-**Why it is left.** A replica that [finds two bad disks](../remembering-decisions.md) must hold, and in both cases it sees what two would show. A needless hold costs time, and a missed one gives wrong answers.
+**A second case is fixed.** A machine returned to a snapshot of its memory from when its replica was still empty, and a peer had since rebooted or been replaced. That peer's passes had begun again at zero, so those in the snapshot were ahead, and it concluded that it had gone back itself, beside an empty disk. Rare storms failed so.
+A series of passes now begins at a random place, and only a later pass of the same series is evidence. Two series still overlap once in 256 times, and a snapshot that is over two years old gives no such evidence (`TestAnEmptyReplicaThatGoesBackPastAPowerCutCausesNoHold`).
+A wrong guess was that the holding machine had gone back earlier, and found that out late. It had never gone back.
 
-**A wrong guess** was that the holding machine had gone back earlier, and found that out late. In both seeds it had never gone back.
+**So is a third,** which `TestSimulatedStormsWithKillsInStarts` found. A mended disk kept its doubt until the next tick, so after a kill in that moment, the next bad disk looked like a second. The doubt now ends with the sync that mends the disk.

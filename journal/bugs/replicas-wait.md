@@ -17,8 +17,10 @@ Most of that time had another cause. A peer seems well for half a second after i
 In the simulation, a cut used to stop the shard from 550 ms before a move was asked for until 75 ms after, and now does only in those 75 ms. A real newcomer's start makes that longer.
 To close the rest, the newcomer would need both stayers' leases before the leaver gives up its own, and the leaver would have to hear of its own move. That is another protocol, and has been neither modelled nor built.
 
-**After a move of a seat that was still empty,** the leader may go back just as it has told the leaver of the new roster, and nobody else. The leaver has retired, and the stayers do not believe an empty replica's roster, so they wait for it.
-The operator's order to go on without the leaver ends that wait in the simulation. Seeds 91001230 and 92002107 of `TestSimulatedStormsWithMoves/slow_third` end so, and fail.
-A stayer could believe a roster that its own log proposes, if the leaver could show that it is of the same store. That has been neither modelled nor built.
+Two shortcuts fail. If the newcomer may come in on one stayer's answer, the model loses a write (its mutant `M4-one-stayer`). Nor does it help to commit nothing until the newcomer is in, since the stayers must do without a dead newcomer in the end.
+They then confirm a write, one dies, and the other goes back to the moment of the move. A newcomer that was only cut off cannot tell that from a death during the move, unless it had a lease before the move began.
 
-**Test.** `TestKnownBugReplicasWait`, `TestKnownBugReplicasWaitInAMove` and `TestKnownBugReplicasWaitForAnEmptyLeaver`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.
+**After a move of a seat that was still empty,** the leader could go back just as it had told the leaver of the new roster, and nobody else. The stayers did not believe an empty replica's roster, so they waited for the retired leaver, and rare storms failed so. That is fixed.
+An empty replica that retires now takes the origin of the store that told it, and a stayer believes it about the very move that its own log proposes (`TestStayersBelieveAnEmptyLeaverAboutTheirOwnMove`, `TestAnEmptyReplicaOfAnotherStoreFinishesNoMove`).
+
+**Test.** `TestKnownBugReplicasWait` and `TestKnownBugReplicasWaitInAMove`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.

@@ -15,7 +15,7 @@ In the simulation, 300 writes were enough. With one write and a cut of the log, 
 One test says whether a history strays from some leaps, and it is made wherever two histories meet: at a greeting, at a leader's probe and at a snapshot's first piece. No link outlasts the commit of a leap.
 
 - A history strays if its commit does not fit a leap, or lies past the leap's place without having that leap. The second half does not depend on which side has the later term.
-- A leap with evidence of a loss is far longer than others. After such a leap the log's last entry counts too, unless it is empty or a later leader had already done without it.
+- The log's last entry counts too, unless it is empty or a later leader had already done without it.
 - Replicas of which one strays from the other have no link, just like those of different stores. The stray one halts with `ErrStray`. If each strays from the other, the one halts that the third has disowned too.
 
 **The first fix** compared only commits, and only with a leader's snapshot. It left two cases.
@@ -29,12 +29,12 @@ One test says whether a history strays from some leaps, and it is made wherever 
 | --- | --- |
 | Compare leaps in every vote | Not built. The third's term would still depose the leader, and its log's end would become the others' floor, so nobody would ask for a vote. A refused link keeps both out, and the two now serve on while the third halts. |
 | Sync the commit before the receipt | Not built. Every receipt would wait for a second sync. |
-| Count the last entry after every leap | Not built. After a plain power cut under load, a leader often has an entry that no follower has, and each such machine would need a refill. [What that leaves](every-copy-is-gone.md) needs a survivor that went back without a trace. |
+| Count the last entry after every leap | At first it counted only after evidence of a loss, since a leader whose power fails under load often has an entry that no follower has, and then needs a refill. [That lost a write](unsure-copy-is-replaced.md), so it now always counts. |
 | Draw every leap | Tried, so that two sides' leaps differ. The survivors then have different terms, and `TestTheOperatorLetsTwoSurvivorsGoOn` waited for one more election. A short leap now depends on which replica is left out. |
 
 **Wrong guesses.** We first counted an empty last entry too, so a survivor halted for its own uncommitted leap if the third won just then. And on real processes `status` called the sound leader `foreign`, since the halted replica had said so of it.
 
-**Cost.** After a hold, a returning leader halts for a last write that it may never have confirmed. A greeting has 26 more bytes, and each of Raft's messages 2.
+**Cost.** A returning leader halts for a last write that it may never have confirmed. A greeting has 26 more bytes, and each of Raft's messages 2.
 
 **Tests.** All are in `leaps_test.go`. They try 0, 1, 2 and 300 later writes with cuts and refills, each mix of evidence on the two sides with three ways to return, and a return in mid-leap.
 `TestAReturningDiskCatchesUpIfNothingWasGivenUp` and `TestAWriteThatALaterLeaderHadReplacedHaltsNobody` show who does not halt.

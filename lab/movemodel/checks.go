@@ -59,6 +59,7 @@ func checks() []check {
 		flaw(anyRoster, lost, 2, 2, 1, moved),
 		flaw(keepGreetings, lost, 2, 2, 1, moved),
 		flaw(greetEarly, lost, 2, 2, 1, moved),
+		flaw(oneStayer, lost, 2, 2, 1, check{memories: true, prompt: true, begun: true}),
 		flaw(dropPair, unhealed, 1, 1, 1, calm),
 
 		sized("quick/disks", 1, 1, 1, 19, check{disks: true}),

@@ -27,6 +27,7 @@ const (
 	anyRoster     mutant = "M3-any-roster"
 	keepGreetings mutant = "M4-keep-greetings"
 	greetEarly    mutant = "M4-greet-early"
+	oneStayer     mutant = "M4-one-stayer"
 	dropPair      mutant = "M4-drop-the-pair"
 )
 
@@ -115,7 +116,7 @@ func (c *check) admit(s *state, i, j int) {
 	if n.answers[s.seat(j)] |= admitted; c.mutant != noFloor {
 		n.floors[0], n.floors[1] = p.log.tip(), max(n.floors[0], n.floors[1])
 	}
-	if third := s.third(i, j); n.answers[third]&admitted != 0 {
+	if third := s.third(i, j); n.answers[third]&admitted != 0 || c.mutant == oneStayer && s.isNewcomer(i) {
 		n.stance = in
 		n.answers[third] &^= admitted
 		n.answers[s.seat(j)] &^= admitted

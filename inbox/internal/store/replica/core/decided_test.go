@@ -178,6 +178,41 @@ func TestAThirdThatReturnsLateHoldsTwoThatWentBackWithTheirMemory(t *testing.T) 
 	})
 }
 
+// goBackTogether has two lose some writes that the third has, and some that it has only heard of. They then serve for long without it.
+func (s *sim) goBackTogether(a, b, third *machine, lost, heard int) {
+	s.pass(time.Second)
+	s.await(time.Second, func() bool { return a.canFreeze() && b.canFreeze() })
+	thaws, before := []func(bool){a.freezeNow(), b.freezeNow()}, s.latest
+	for i := range lost + heard {
+		s.loses = func(_, to *machine, f frame) bool {
+			return i >= lost && to == third && len(f.message.GetEntries()) > 0
+		}
+		s.expect(s.commit(time.Second, lateWrite), "nothing is committed")
+	}
+	s.pass(Tick)
+	third.cutOff(time.Hour)
+	a.kill()
+	b.kill()
+	s.pass(Tick)
+	thaws[0](true)
+	thaws[1](true)
+	s.loses, s.latest = nil, before
+	clear(s.digests)
+	for range 300 {
+		s.expect(s.commits(5*time.Second), "the two do not go on")
+	}
+	s.missErasing(0)
+	s.expect(min(a.replica.log.Cut.Index, b.replica.log.Cut.Index) > third.replica.decided.Entry.Index, "a log is not cut")
+	clear(s.digests)
+}
+
+func (s *sim) expectHoldOnReturn(third *machine) {
+	third.cutOff(0)
+	s.expect(s.await(5*time.Second, func() bool { return s.leader() != nil && s.leader().replica.AskOld() == WentBack }), "the shard is not held")
+	s.pass(time.Second) // in which the other two may ask as well
+	s.expectResumed()
+}
+
 // The two have passed the lost writes' places in the same term, and have cut their logs.
 func TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory(t *testing.T) {
 	t.Parallel()
@@ -189,35 +224,9 @@ func TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory(t *testin
 		for _, c := range []struct{ lost, heard int }{{0, 1}, {2, 0}, {40, 0}, {40, 5}} {
 			t.Run(fmt.Sprintf("%s with %+v", name, c), func(t *testing.T) {
 				inCalm(t, func(s *sim, a, b, third *machine) {
-					s.pass(time.Second)
-					s.await(time.Second, func() bool { return a.canFreeze() && b.canFreeze() })
-					thaws, before := []func(bool){a.freezeNow(), b.freezeNow()}, s.latest
-					for i := range c.lost + c.heard {
-						s.loses = func(_, to *machine, f frame) bool {
-							return i >= c.lost && to == third && len(f.message.GetEntries()) > 0
-						}
-						s.expect(s.commit(time.Second, lateWrite), "nothing is committed")
-					}
-					s.pass(Tick)
-					third.cutOff(time.Hour)
-					a.kill()
-					b.kill()
-					s.pass(Tick)
-					thaws[0](true)
-					thaws[1](true)
-					s.loses, s.latest = nil, before
-					clear(s.digests)
-					for range 300 {
-						s.expect(s.commits(5*time.Second), "the two do not go on")
-					}
-					s.missErasing(0)
-					s.expect(min(a.replica.log.Cut.Index, b.replica.log.Cut.Index) > third.replica.decided.Entry.Index, "a log is not cut")
-					clear(s.digests)
+					s.goBackTogether(a, b, third, c.lost, c.heard)
 					comeBack(third)
-					third.cutOff(0)
-					s.expect(s.await(5*time.Second, func() bool { return s.leader() != nil && s.leader().replica.AskOld() == WentBack }), "the shard is not held")
-					s.pass(time.Second) // in which the other two may ask as well
-					s.expectResumed()
+					s.expectHoldOnReturn(third)
 				})
 			})
 		}

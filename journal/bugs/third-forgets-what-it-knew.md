@@ -1,0 +1,31 @@
+# A third replica's knowledge of lost writes went unused
+
+Status: fixed
+
+**Found by** the models that wrote and checked [the replicas' memory of decisions](../remembering-decisions.md).
+
+**How it showed.** Two replicas of a shard went back, and the shard served on without confirmed writes and without a hold, although the third had known of them.
+
+- The third had only heard of the write, and then rebooted.
+- The two went back with their memory, paired up while the third was away, and had passed the lost entries' places and cut their logs by its return. The third was then overwritten.
+
+**Cause.** What was heard of was only in the token, which a reboot takes. And the third's entry was compared only with logs, which a busy shard cuts every few seconds.
+
+**Fix.** Each record of the log carries the last decision, in notes that an earlier release skips. If no entry comes to carry a decision that the log lacks, the replica syncs it within a quarter of a second.
+Each replica of a pair also remembers its log's end as the pair began, and reports that to the third until that can come in. The third keeps the last decision in which it took part.
+A pair begins after that, and with one bad disk one of the two then has every decided entry. So if both began short of it, the store is held.
+
+| Option | Result |
+| --- | --- |
+| Sync what was heard of before answering | It would be exact, but each commit would wait for the slowest disk, and a machine with a slow one would have to be left out again. [That stopped 46 to 93% of the shards at the next death](../slow-third.md). Not built. |
+| Keep the digests of cut entries for the third | A snapshot can be any number of entries old, so there is no bound. Not built. |
+| Begin a new term with each pair | Terms show a loss only until the pair has passed its place. Not built. |
+| Hold if both processes find by their passes that they have gone back | It misses a snapshot that is younger than a report, and a third that has rebooted. Not built. |
+| Keep the pair's beginning in the log too | Its end would have to be synced before the third may come in, or a power cut would cause a needless hold. Not built. |
+
+**What is left** is among [the known issues](every-copy-is-gone.md). The third's power may fail between hearing and syncing. One of the pair may restart, and then knows only where its new process began.
+A third that restarts also knows only what had been decided before its last sync, so it can miss the loss of just the last write.
+
+**Cost.** A record of the log has about 80 more bytes, and a report 24. A replica that hears of entries and gets none syncs up to four times a second.
+
+**Tests.** `TestAShardIsHeldIfBothCopiesOfAWriteGoBack` with a third that reboots, and `TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory`.
