@@ -48,5 +48,5 @@ No answer may lack what the third has heard of or committed, unless the shard is
 
 A shard [may be held although nothing is gone](bugs/needless-hold.md), if two of its replicas are empty or old and the third was out. A newcomer that has yet to be filled counts as empty. That happens in 2 to 9% of the storms with moves, and in at most 1% of the others. The storms fail on any hold without a bad disk or memory.
 
-Two machines that both go back with their memory can pair up while the third is away. The hold then comes with the third's return, unless their logs have been cut and one of them has restarted since.
+Two machines that both go back with their memory can pair up while the third is away. The hold then comes with the third's return, [also if they have cut their logs since](bugs/third-forgets-what-it-knew.md).
 If no live replica knows anything later than the snapshots, [nothing can tell](bugs/every-copy-is-gone.md).

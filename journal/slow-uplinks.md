@@ -16,7 +16,7 @@ The rules only choose who goes out and when. The [model](moving-seats.md#the-mod
 
 ## Results
 
-In the simulation one machine's line is slow under load for up to 20 s, and that machine then dies. It leads in two runs of three. The old rules had 100 seeds a row, and the new ones 300.
+In the simulation one machine's line is slow under load for up to 20 s, and that machine then dies. It leads in two runs of three. The old rules had 100 seeds a row, and the new ones 300. Frames that were queued still arrive after the death.
 
 | Its line | Longest pause in s, before: median, p90, worst | Now | Runs without a write 20 s after the death, before | Now |
 | --- | --- | --- | --- | --- |

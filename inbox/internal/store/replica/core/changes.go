@@ -129,7 +129,7 @@ const firstNote = 4
 // note returns that write.
 func (r *Replica) note(leaps []leap) []byte {
 	value := appendLeaps(binary.BigEndian.AppendUint64(nil, r.log.cutDigest), leaps)
-	value, _ = binary.Append(value, binary.BigEndian, recollection{r.decided, r.witnessed}) // its size is fixed
+	value, _ = binary.Append(value, binary.BigEndian, recollection{r.decided, r.witnessed, [2]tip{r.peers[0].leftAt, r.peers[1].leftAt}}) // its size is fixed
 	return appendWrites(nil, []kv.Pair{{Key: []byte{firstNote}, Value: value}})
 }
 

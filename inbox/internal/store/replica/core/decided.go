@@ -24,17 +24,29 @@ type remembering struct {
 }
 
 // recollection goes with each record of the log, and so outlasts a reboot.
-type recollection struct{ Decided, Witnessed Decision }
+type recollection struct {
+	Decided, Witnessed Decision
+	LeftAt             [2]tip
+}
 
 // recall is part of a start. A token's decision is the later one.
 func (r *Replica) recall(c Config) {
 	_, _, found, _ := parseNotes(c.Saved.LastNotes)
 	r.decided, r.witnessed = cmp.Or(c.Decided, found.Decided), found.Witnessed
+	r.peers[0].leftAt, r.peers[1].leftAt = found.LeftAt[0], found.LeftAt[1]
 }
 
-// syncDecided follows each tick. It syncs a decision that the log lacks, unless entries come often enough to carry it.
+// forgetPair syncs, before a peer may come in, that this replica no longer says where it began to do without that one.
+func (r *Replica) forgetPair(p *peer) {
+	if p.leftAt != (tip{}) && p != r.leftOut && p.stamp.Uptime > 0 && !p.stamp.Aside {
+		p.leftAt = tip{}
+		r.save(r.file.Append, nil)
+	}
+}
+
+// syncDecided follows each tick. It syncs the last decision, unless entries come often enough to carry it.
 func (r *Replica) syncDecided() {
-	if r.decided != r.noted && r.log.end().Before(r.decided.Entry.Position) && r.now-r.notedAt >= reportTicks {
+	if r.decided != r.noted && r.now-r.notedAt >= second {
 		r.save(r.file.Append, nil)
 	}
 }

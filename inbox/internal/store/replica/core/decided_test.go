@@ -95,7 +95,7 @@ func TestAShardIsHeldIfBothCopiesOfAWriteGoBack(t *testing.T) {
 		},
 		"has heard, and reboots": func(s *sim, third *machine) {
 			onlyHears(s, third)
-			s.pass(time.Second / 2)
+			s.pass(1200 * time.Millisecond)
 			third.passes = [2]Passes{}
 			third.startOn(third.disk.image(nil))
 		},
@@ -220,8 +220,14 @@ func TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory(t *testin
 		"it ran on":   func(*machine) {},
 		"it restarts": (*machine).start,
 		"it reboots":  func(m *machine) { m.passes = [2]Passes{}; m.startOn(m.disk) },
+		"all reboot": func(m *machine) {
+			for _, m := range m.sim.machines {
+				m.passes = [2]Passes{}
+				m.startOn(m.disk)
+			}
+		},
 	} {
-		for _, c := range []struct{ lost, heard int }{{0, 1}, {2, 0}, {40, 0}, {40, 5}} {
+		for _, c := range []struct{ lost, heard int }{{0, 1}, {1, 0}, {2, 0}, {40, 0}, {40, 5}} {
 			t.Run(fmt.Sprintf("%s with %+v", name, c), func(t *testing.T) {
 				inCalm(t, func(s *sim, a, b, third *machine) {
 					s.goBackTogether(a, b, third, c.lost, c.heard)

@@ -28,13 +28,3 @@ func TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower(t *testing.T) {
 		s.expect(s.outcome(), "the shard is not held")
 	})
 }
-
-// The two have gone back with their memory, and one has forgotten where their pair began.
-func TestKnownBugEveryCopyIsGoneFromAPairThatRestarts(t *testing.T) {
-	inCalm(t, func(s *sim, a, b, third *machine) {
-		s.goBackTogether(a, b, third, 2, 0)
-		b.start()
-		s.expect(s.commits(5*time.Second), "the two do not go on")
-		s.expectHoldOnReturn(third)
-	})
-}

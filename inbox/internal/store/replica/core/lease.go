@@ -162,7 +162,7 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		p.anchor, p.echo = s.Uptime, s.Echo
 	}
 	if r.readDecision(p); !s.Aside {
-		r.backedAt, p.leftAt = r.now, tip{}
+		r.backedAt = r.now
 	}
 	if s.Echo != 0 && ID(s.LeftOut) != r.id {
 		r.leaseEnd = max(r.leaseEnd, s.Echo+s.Lease)

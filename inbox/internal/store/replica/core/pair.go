@@ -113,6 +113,8 @@ func (r *Replica) reviewStance() {
 	case r.canDoWithout(b) && !r.canDoWithout(a):
 		r.leaveOut(b)
 	}
+	r.forgetPair(r.peers[0])
+	r.forgetPair(r.peers[1])
 	if third := r.leftOut; third != nil && !r.paired {
 		if s := r.other(third).stamp; ID(s.LeftOut) == third.id && s.Echo > r.offeredAt {
 			r.paired = true
