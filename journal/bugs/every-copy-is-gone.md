@@ -23,11 +23,12 @@ A reply whose source was away leaves no trace anywhere.
 In the other they had, and both return to snapshots that are no older than all that the third has seen. The three then know the same (`TestTwoRebootsLookJustLikeTwoDisksThatWentBackUnseen`, `TestKnownBugEveryCopyIsGoneUnseenByTheThird`).
 If one of the two returns empty, the twin history has just that one bad disk. With [any evidence](../remembering-decisions.md) the shard is held.
 
-**One narrower case stays by choice,** and is a bug. The third syncs what it knows to be decided within a second, and a power cut or a restart before that can take its evidence. [Syncing first](third-forgets-what-it-knew.md) would make each commit wait for the slowest disk.
+**Two narrower cases stay by choice,** and are bugs, since [a sync would mend each](third-forgets-what-it-knew.md). A third that has only heard of a write forgets it, if its power fails before its next sync.
+And a third that restarts misses the loss of just its last write, if two that went back with their memory have cut their logs meanwhile.
 
 **The alternative** is to hold every store whose proof in memory is missing. That needs an operator after each power cut.
 
-**Tests.** `TestKnownBugEveryCopyIsGone`, and for that case `TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower`.
+**Tests.** `TestKnownBugEveryCopyIsGone`, and for the two cases `TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower` and `TestKnownBugEveryCopyIsGoneButARestartedThirds`.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds for snapshots and disk images, which keep the births too. It did not hold for an earlier release's copied files, and for a copy without its times it is a choice rather than a proof.
 
@@ -39,4 +40,4 @@ They do not wait for the answer, since the address may lead to no such port and 
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
 So a program can tell such a copy once the store has a table, as it now does.
 
-**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, or new ones start on a plain copy of an earlier release's store that has no table yet, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or failed within a second of seeing it. Restore with `inbox restore`.
+**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, or new ones start on a plain copy of an earlier release's store that has no table yet, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.

@@ -11,7 +11,7 @@ Status: fixed
 
 **Cause.** What was heard of was only in the token, which a reboot takes. And the third's entry was compared only with logs, which a busy shard cuts every few seconds.
 
-**Fix.** Each record of the log carries the last decision, in notes that an earlier release skips. If no entry comes to carry a decision, the replica syncs it within a second.
+**Fix.** Each record of the log carries the last decision, in notes that an earlier release skips. If no entry comes to carry a decision that the log lacks, the replica syncs it within a quarter of a second.
 Each replica of a pair also notes its log's end as the pair began, and reports that to the third until that can come in. The third keeps the last decision in which it took part.
 A pair begins after that, and with one bad disk one of the two then has every decided entry. So if both began short of it, the store is held.
 
@@ -22,10 +22,11 @@ A pair begins after that, and with one bad disk one of the two then has every de
 | Begin a new term with each pair | Terms show a loss only until the pair has passed its place. Not built. |
 | Hold if both processes find by their passes that they have gone back | It misses a snapshot that is younger than a report, and a third that has rebooted. Not built. |
 | Keep the pair's beginning only in memory | Built first. A restart of either then hid the loss. |
-| Sync only a decision that the log lacks | Built first. A third that restarted then missed the loss of just its last write. |
+| Sync every decision within a second | Built and undone. It mended the second case below, but each lone write then cost every replica two syncs, and `TestACommitCostsEachReplicaOneSyncAndAReadNone` failed. |
 
-**What is left** is among [the known issues](every-copy-is-gone.md). The third may fail in the second before it syncs a decision.
+**What is left** is among [the known issues](every-copy-is-gone.md). The third's power may fail between hearing and syncing.
+And a third that restarts knows only what had been decided by its last sync, so it misses the loss of just its last write, if the two have cut their logs.
 
-**Cost.** A record of the log has about 130 more bytes, and a report 24. Each of a pair syncs once more as the third returns. A write that no other follows within a second costs each replica a second sync, for which its receipt does not wait.
+**Cost.** A record of the log has about 130 more bytes, and a report 24. Each of a pair syncs once more as the third returns. A replica that hears of entries and gets none syncs up to four times a second.
 
 **Tests.** `TestAShardIsHeldIfBothCopiesOfAWriteGoBack` with a third that reboots, and `TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory`.

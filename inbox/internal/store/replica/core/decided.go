@@ -44,9 +44,9 @@ func (r *Replica) forgetPair(p *peer) {
 	}
 }
 
-// syncDecided follows each tick. It syncs the last decision, unless entries come often enough to carry it.
+// syncDecided follows each tick. It syncs a decision that the log lacks, unless entries come often enough to carry it.
 func (r *Replica) syncDecided() {
-	if r.decided != r.noted && r.now-r.notedAt >= second {
+	if r.decided != r.noted && r.log.end().Before(r.decided.Entry.Position) && r.now-r.notedAt >= reportTicks {
 		r.save(r.file.Append, nil)
 	}
 }

@@ -95,7 +95,7 @@ func TestAShardIsHeldIfBothCopiesOfAWriteGoBack(t *testing.T) {
 		},
 		"has heard, and reboots": func(s *sim, third *machine) {
 			onlyHears(s, third)
-			s.pass(1200 * time.Millisecond)
+			s.pass(time.Second / 2)
 			third.passes = [2]Passes{}
 			third.startOn(third.disk.image(nil))
 		},
@@ -227,7 +227,7 @@ func TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory(t *testin
 			}
 		},
 	} {
-		for _, c := range []struct{ lost, heard int }{{0, 1}, {1, 0}, {2, 0}, {40, 0}, {40, 5}} {
+		for _, c := range []struct{ lost, heard int }{{0, 1}, {2, 0}, {40, 0}, {40, 5}} {
 			t.Run(fmt.Sprintf("%s with %+v", name, c), func(t *testing.T) {
 				inCalm(t, func(s *sim, a, b, third *machine) {
 					s.goBackTogether(a, b, third, c.lost, c.heard)

@@ -28,3 +28,12 @@ func TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower(t *testing.T) {
 		s.expect(s.outcome(), "the shard is not held")
 	})
 }
+
+// That the third's last entry was committed while it took part would be synced only with the next.
+func TestKnownBugEveryCopyIsGoneButARestartedThirds(t *testing.T) {
+	inCalm(t, func(s *sim, a, b, third *machine) {
+		s.goBackTogether(a, b, third, 1, 0)
+		third.start()
+		s.expectHoldOnReturn(third)
+	})
+}

@@ -106,7 +106,7 @@ func FuzzLog(f *testing.F) {
 			if again, err := ParseEntries(AppendEntries(nil, entries), 100); err != nil || textOf(Record{Entries: again}) != textOf(Record{Entries: entries}) {
 				t.Fatalf("entries do not survive encoding: %v", err)
 			}
-			content = appendRecord(content, Record{record(2, 0).Head, entries, []byte("notes")})
+			content = appendRecord(content, Record{Head: record(2, 0).Head, Entries: entries, Notes: []byte("notes")})
 		}
 		log, _ := parse(content)
 		for i, entry := range log.Entries {
