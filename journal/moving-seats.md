@@ -21,7 +21,7 @@ A roster is taken as its entry is applied. Taking it at the commit was a wrong f
 ## The model
 
 `lab/movemodel` searches every state within some bounds of terms, entries and moves. Leases, pairs and successive faults are unlimited, and a removed machine may return with any disk of the roster under which it was removed.
-It checks that no commit is lost, that no read is stale, that all three can always commit again, and that a pair can finish moving a dead third. Its tests take a few seconds, and 23 mutants fail.
+It checks that no commit is lost, that no read is stale, that all three can always commit again, and that a pair can finish moving a dead third. Its tests take a few seconds, and 24 mutants fail.
 
 | Faults | Terms, entries, moves | Left out | States |
 | --- | --- | --- | --- |

@@ -8,12 +8,12 @@ import "time"
 //
 //	L1. A leader whose link to one peer is late hands over to the other, if that reaches both. All three stay in.
 //	L2. A replica renews no lease for a late peer that holds the group up, however many frames still come from it.
-//	L3. A leader that both peers find late steps aside if its entry is stuck, since no shorter log could be elected with it.
+//	L3. A replica that both peers find late steps aside if its entry is stuck or nobody leads, since an election needs its vote.
 
 const (
 	// patienceTicks is how long a follower waits for L1 before it steps aside after all.
 	patienceTicks = 4 * second
-	// A leader stays aside by L3 until another leads, but for resignTicks at most.
+	// A replica stays aside by L3 until another leads, but for resignTicks at most.
 	resignTicks = 3 * second
 	// quickAgain is the round trip that ends L2. It is less than begins it, so that one near the limit does not swing.
 	quickAgain = 3 * lately / 4
@@ -43,7 +43,9 @@ func (r *Replica) tickLateness() {
 	for _, p := range r.peers {
 		countWhile(r.reaches(p, lately), &p.quickFor)
 	}
-	if (r.leads() || r.leader() == 0) && !r.out && !r.paired && r.oddFor > freshTicks && r.heldUpFor > electionTicks && !(a.told.Rests && b.told.Rests) {
+	holdsUp := (r.leads() || r.leader() == 0) && !r.out && !r.paired && r.heldUpFor > electionTicks
+	hasHeir := !a.told.Rests || !b.told.Rests // or else each would give way in turn to one large entry
+	if holdsUp && hasHeir && r.oddFor > freshTicks {
 		r.giveUp()
 		r.resignedUntil = r.now + resignTicks
 	}
