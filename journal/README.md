@@ -136,6 +136,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)
 - [Moving a seat to another machine](moving-seats.md)
 - [A death beside a slow replica](slow-third.md)
+- [Who gives way on a late link](slow-uplinks.md)
 - [Replicas remember what was decided](remembering-decisions.md)
 - [One value of each limit for the whole inbox](one-value-for-limits.md)
 - [Leads about which copy of a store serves](leads-stores.md)
