@@ -349,9 +349,14 @@ func TestASpareThatAnEarlierReleaseMadeGetsItsOwnToken(t *testing.T) {
 	t.Parallel()
 	m := newMovingInbox(t, InitOptions{Listen: testkit.ServerAddress(), API: testkit.ServerAddress()})
 	asker, dir := m.asker(), t.TempDir()
-	check(Restore(m.ctx, Config{Dir: dir, Alone: true}, bytes.NewReader(m.backUpAndStop())))
+	backup, shared := m.backUpAndStop(), must(m.config.token())
+	check(Restore(m.ctx, Config{Dir: dir, Alone: true}, bytes.NewReader(backup)))
 	spare, ready := settingsIn(dir), make(chan struct{})
-	check(spare.keepLine(tokenFile, must(m.config.token())))
+	check(spare.keepLine(tokenFile, shared))
+	if check(m.restore(spare, bytes.NewReader(backup))); must(spare.token()) == shared {
+		t.Error("a further restore leaves it the real inbox's token")
+	}
+	check(spare.keepLine(tokenFile, shared))
 	spare.Ready = func() { close(ready) }
 	testkit.Daemon(t, func(ctx context.Context) error { return Run(ctx, spare) })
 	<-ready

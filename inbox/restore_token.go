@@ -16,17 +16,26 @@ func restoredToken(backups []byte) []byte {
 	return []byte(strings.TrimSpace(strings.TrimPrefix(string(backups), "\ufeff")) + restoredTokenMark + rand.Text()[:minToken] + "\n")
 }
 
-// tokenToServe adds the ending in a held folder that an earlier release has made from a backup.
-func (in *Inbox) tokenToServe(ctx context.Context, c Config) (string, error) {
-	token, err := c.ensureToken()
-	if err != nil || strings.Contains(token, restoredTokenMark) || !exists(c.Dir, presumedFile) {
-		return token, err
-	} else if hold, _ := in.store.Held(ctx); hold == nil { // a store that does not answer takes no reply either
-		return token, nil
+// endToken adds the ending to a token that was there before, in a folder whose lone settings came from a backup.
+func (c Config) endToken() error {
+	token, unread := c.token() // a start reports that, or makes a new one
+	if unread != nil || strings.Contains(token, restoredTokenMark) || c.isReplicated() || !exists(c.Dir, presumedFile) {
+		return nil
 	}
 	c.Logger.Warn("this folder came from a backup and may be a spare, so " + tokenFile + " gets a further ending, which callers need during a hold")
-	token = strings.TrimSpace(string(restoredToken([]byte(token))))
-	return token, c.keepLine(tokenFile, token)
+	return c.keepLine(tokenFile, strings.TrimSpace(string(restoredToken([]byte(token)))))
+}
+
+// tokenToServe is for a spare that is only upgraded, and not restored again.
+func (in *Inbox) tokenToServe(ctx context.Context, c Config) (string, error) {
+	if exists(c.Dir, presumedFile) {
+		if hold, _ := in.store.Held(ctx); hold != nil { // a store that does not answer takes no reply either
+			if err := c.endToken(); err != nil {
+				return "", err
+			}
+		}
+	}
+	return c.ensureToken()
 }
 
 // isEarlierToken reports whether own was made from the given token.

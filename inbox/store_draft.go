@@ -205,6 +205,9 @@ func (d *storeDraft) putInPlace() error {
 			err = d.addIfMissing(name)
 		}
 	}
+	if err == nil {
+		err = d.atHome().endToken()
+	}
 	if err != nil {
 		return err
 	}

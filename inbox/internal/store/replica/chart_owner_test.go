@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/testkit"
 )
@@ -41,6 +42,18 @@ func TestReplicasShowWhoseAMapIs(t *testing.T) {
 		held := Holdings{replicas: map[int]core.Identity{1: {Bound: true, Origin: test.origin, Founders: test.founders}}}
 		if theirs, anothers := held.Judge(chart); theirs != test.theirs || anothers == test.theirs {
 			t.Errorf("%s: it is theirs: %v, and another's: %v", name, theirs, anothers)
+		}
+	}
+}
+
+func TestTheInboxsAddressTellsAMachineOnlyOfItsOwnRemoval(t *testing.T) {
+	for own, want := range map[plan.Machine]uint64{
+		{Address: "a:1", State: plan.Removed}: 3, {Address: "a:1", State: plan.Active}: 2, {Address: "original:1", State: plan.Removed}: 2,
+	} {
+		h, told := listener(Config{Chart: later(2, 7), Files: vfs.NewMem()}), later(3, 7)
+		told.Machines[0], told.Machines[3].State, told.Seats = own, plan.Active, []plan.Seats{{3, 1, 2}, {3, 1, 2}}
+		if h.hearPublished(testkit.Must(json.Marshal(gossip{From: 1, Chart: told.Encode()}))); h.Map().Version != want {
+			t.Errorf("told of %+v, it has version %d", own, h.Map().Version)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/inbox/internal/store/replica/raftlog"
@@ -170,10 +171,13 @@ func (h *Host) hear(encoded []byte) bool {
 	return true
 }
 
-// hearPublished takes only the counts from the machine at the inbox's address, unless its map names this machine's store.
+// hearPublished takes only the counts from the machine at the inbox's address, unless its map says that this very machine
+// has been removed. Even a map of the same store would be wrong for a copy of it that runs on other machines.
 func (h *Host) hearPublished(encoded []byte) {
 	var told gossip
-	if json.Unmarshal(encoded, &told) == nil && told.Chart != nil {
+	_ = json.Unmarshal(encoded, &told) // it then has nothing
+	chart, err := ParseChart(told.Chart)
+	if self := h.config.Self; err == nil && self < len(chart.Machines) && chart.Machines[self].State == plan.Removed && chart.Machines[self].Address == h.Address(self) {
 		h.hear(encoded)
 	} else if h.config.Counts != nil {
 		h.config.Counts.Hear(told.Syncs)
