@@ -172,6 +172,8 @@ type source struct {
 	file     *conversation.File
 	patience *conversation.Patience
 	telling  *sync.Mutex // keeps the call's receipts apart
+	// wake works once, so that a Sleep in mid-call holds.
+	wake func()
 	// knownOnly keeps its lines from beginning a stream.
 	knownOnly bool
 }
@@ -184,6 +186,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
 	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, news: &c.news, telling: new(sync.Mutex), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
+	s.wake = sync.OnceFunc(func() { c.client.core.health.setAsleep(false) })
 	s.file.EndWith(ctx)
 	err := s.file.Reload()
 	if err == nil {

@@ -42,7 +42,7 @@ func (s source) rejoin(ctx context.Context) error {
 		return err
 	}
 	if l.close(); waiting == 0 && !s.file.Answered() { // its first letter was cut short
-		return message.ErrStranger
+		return conversation.Stranger{Setbacks: l.inner.Setbacks()}
 	}
-	return s.file.Update((*conversation.Conversation).NoteEarlierNames) // nothing shows which release it has used
+	return s.file.Update(func(c *conversation.Conversation) { c.NoteEarlierNames(true) }) // nothing shows which release it has used
 }

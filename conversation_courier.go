@@ -30,7 +30,7 @@ func (s sendCall) takeIdle() *line {
 	l := s.idle.take()
 	if l != nil && l.isAt(s.file.State) {
 		l.source = s.source
-		s.client.core.health.setAsleep(false)
+		s.wake()
 		return l
 	} else if l != nil {
 		l.close()

@@ -45,6 +45,7 @@ func (s source) open(state message.State) (*line, error) {
 	if !s.file.MayKeepReplies() {
 		asStored.Kept = 0
 	}
+	s.wake()
 	watch := s.news.watch(s.file)
 	route := message.Route{Resumed: true, Masthead: watch, KnownOnly: s.knownOnly, KeepsNothing: s.file.InMemory()} // calls share only the file, as processes do
 	stream, err := s.client.startRun(asStored.WithRepeats(), route)
@@ -111,7 +112,9 @@ func (s source) connect(ctx context.Context, letters ...*conversation.Sending) (
 		err = l.learn(ctx)
 	}
 	if err != nil {
-		l.close()
+		if l.close(); errors.Is(err, message.ErrStranger) {
+			err = conversation.Stranger{Setbacks: l.inner.Setbacks()}
+		}
 		return nil, 0, err
 	}
 	return l, waiting, nil
@@ -242,7 +245,9 @@ func (l *line) storeInTurn(change func(c *conversation.Conversation, began, reac
 		return err
 	}
 	defer done()
-	if err = l.store(change); err == nil && l.file.State.Marks.Len() >= manyMarks {
+	if err = l.tellSetbacks(); err != nil {
+		return err
+	} else if err = l.store(change); err == nil && l.file.State.Marks.Len() >= manyMarks {
 		l.gatherMarks()
 	}
 	return err

@@ -108,6 +108,9 @@ func (s source) settleLoss(ctx context.Context, courier *conversation.Courier) e
 	err = l.store(func(c *conversation.Conversation, began, reached message.State) error {
 		before := met.lastStored()
 		before.Inbox, before.Former = began.Inbox, began.Former
+		if !loss.Harmless() {
+			c.NoteSetbacks(l.inner.Setbacks(), false)
+		}
 		return c.PassLoss(found, loss, before, reached)
 	})
 	return errors.Join(context.Cause(ctx), err)
@@ -160,6 +163,22 @@ type toldError struct{ error }
 // settleOwed is tellOwed for a call that has no step to run.
 func (s source) settleOwed(ctx context.Context) error {
 	return s.throughLosses(ctx, func() error { return nil })
+}
+
+// tellSetbacks says once that the inbox has gone back, though nothing is gone that this copy has seen. Any copy may be an old one.
+func (l *line) tellSetbacks() error {
+	all := l.inner.Setbacks()
+	if len(l.file.Unheard(all)) == 0 {
+		return nil
+	} else if err := l.file.Reload(); err != nil {
+		return err
+	}
+	news := l.file.Unheard(all)
+	concerned := len(news) > 0 && (l.knownOnly || l.file.Answered()) // or else it is new
+	if concerned {
+		l.notice(conversation.DescribeSetbacks(news, l.file.InMemory()))
+	}
+	return l.file.Update(func(c *conversation.Conversation) { c.NoteSetbacks(all, concerned) })
 }
 
 func (l *line) printsOf(ctx context.Context, names []message.Name) (prints []message.Print, _ error) {

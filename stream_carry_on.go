@@ -40,6 +40,7 @@ func (s *Stream) start(state message.State) error {
 	if s.life.Err() != nil {
 		return errClientClosed
 	}
+	s.client.core.health.setAsleep(false)
 	started, err := s.client.startRun(state, message.Route{Resumed: s.resumed, Memory: s.memory})
 	if err != nil {
 		return err

@@ -24,7 +24,6 @@ func (c *Client) startRun(state message.State, own message.Route) (*run, error) 
 	if err := message.CheckTLS(); err != nil {
 		return nil, err
 	}
-	c.core.health.setAsleep(false)
 	route := c.route(state)
 	route.Resumed, route.Memory, route.Masthead = own.Resumed, own.Memory, own.Masthead
 	route.KnownOnly, route.KeepsNothing = own.KnownOnly, own.KeepsNothing

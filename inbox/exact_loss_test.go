@@ -118,9 +118,15 @@ type storyCopy struct {
 	nameless map[string]bool
 	// hadLoss says that that release had passed a loss, without keeping what it took.
 	hadLoss bool
+	// strays counts the files that a later backup had brought back by its upgrade. Its marks cover those, until its first list.
+	strays   uint64
+	cameBack map[string]bool
 }
 
 var stories = flag.Int("stories", 24, "how many seeds TestEachLossIsExactAndNothingArrivesTwice tries")
+
+// strayStory is the first seed with strays.
+const strayStory = 61
 
 func isFile(key string) bool { return key[0] == 'f' }
 
@@ -164,19 +170,22 @@ func (s *lossStory) connect(c *storyCopy) *message.Stream {
 			files = append(files, c.numbers[key])
 		}
 	}
-	if told.Messages.Without(message.RunsOf(absent...)) != nil || told.UncheckedFiles != nil || told.UncheckedMessages.Without(doubtful) != nil {
+	if told.Messages.Without(message.RunsOf(absent...)) != nil || told.UncheckedFiles.Count() > c.strays || told.UncheckedMessages.Without(doubtful) != nil {
 		s.t.Fatalf("after %q, the inbox lacks messages %v, only %v are doubtful, and the source was told %+v", s.log, absent, doubtful, told)
 	}
 	if !slices.Equal(told.Messages.With(told.UncheckedMessages), message.RunsOf(texts...)) || told.Files.Count() != uint64(fileCount) || message.RunsOf(files...).Without(told.Files) != nil {
 		s.t.Fatalf("after %q, messages %v and %d files %v are gone, and the source was told %+v", s.log, texts, fileCount, files, told)
 	}
+	c.strays = 0
 	for key, number := range s.held {
 		if _, known := c.counted[key]; !known || c.nameless[key] && number != c.numbers[key] {
 			if c.counted[key] = true; !isFile(key) {
 				c.numbers[key] = number
 			}
 		}
-		delete(c.nameless, key)
+		if delete(c.nameless, key); c.old {
+			c.cameBack[key] = !c.counted[key]
+		}
 	}
 	return source
 }
@@ -244,7 +253,12 @@ func (s *lossStory) upgradeSource() {
 			kept.Files, kept.FileCount = append(kept.Files, entry.Item), entry.Number
 		}
 	}
-	maps.DeleteFunc(c.counted, func(_ string, counted bool) bool { return !counted })
+	maps.DeleteFunc(c.counted, func(key string, counted bool) bool {
+		if !counted && isFile(key) && c.cameBack[key] {
+			c.strays++
+		}
+		return !counted
+	})
 	c.keeper, c.old, c.nameless = s.keeperOf(c.state), false, maps.Clone(c.counted)
 	maps.DeleteFunc(c.nameless, func(key string, _ bool) bool { return isFile(key) })
 	c.hadLoss = c.state.Losses > 0
@@ -252,11 +266,14 @@ func (s *lossStory) upgradeSource() {
 }
 
 func TestEachLossIsExactAndNothingArrivesTwice(t *testing.T) {
-	for seed := range uint64(*stories) {
+	for seed := range max(uint64(*stories), strayStory+1) {
+		if seed >= uint64(*stories) && seed != strayStory {
+			continue
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &lossStory{restorable: newRestorable(t), Rand: rand.New(rand.NewPCG(seed, 0)), held: map[string]uint64{}, unnamed: map[string]bool{}, old: seed%3 != 0}
-			s.copies = []*storyCopy{{keeper: s.keeperOf(s.newState()), counted: map[string]bool{}, numbers: map[string]uint64{}, old: s.old}}
+			s.copies = []*storyCopy{{keeper: s.keeperOf(s.newState()), counted: map[string]bool{}, numbers: map[string]uint64{}, cameBack: map[string]bool{}, old: s.old}}
 			s.backUp()
 			steps := func(count int) {
 				for range count {

@@ -40,7 +40,8 @@ func TestALossThatSparesALeapIsExact(t *testing.T) {
 	}
 }
 
-func TestALossFromWithinALeapIsExact(t *testing.T) {
+// The state has no print of the store's second text, which may therefore be its third.
+func TestALossFromWithinALeapIsUnchecked(t *testing.T) {
 	t.Parallel()
 	r := newResender(t)
 	old := stored(r.stream)
@@ -48,7 +49,7 @@ func TestALossFromWithinALeapIsExact(t *testing.T) {
 	r.backUp()
 	check(r.send(r.stream, "three"))
 	r.leapFrom(old)
-	if loss := r.after(r.restore); loss != (lossTold{FirstMessage: 3, LastMessage: 3}) {
-		t.Errorf("only message 3 is gone, but the source is told: %v", loss)
-	}
+	check(r.stream.Close())
+	r.restore()
+	r.convert(stored(r.stream)).expectLoss("[] [] unchecked [[2 3]] []")
 }

@@ -128,6 +128,7 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 	s.noteMark(batch.Shown, outcome)
 	if outcome.Refusal == 0 && (confirm || outcome.File != 0) {
 		s.out.welcome, s.out.print = new(outcome.Welcome), outcome.Print
+		s.out.setbacks = append(s.out.setbacks, outcome.Setbacks...)
 		s.out.welcomed, s.out.last = true, outcome.Replies
 		s.out.due = s.out.due || outcome.Replies > s.out.sent.Number
 	}
@@ -144,6 +145,8 @@ func (s *session) answer(batch store.Batch, outcome store.Outcome, confirm bool)
 func refusalOf(batch store.Batch, outcome store.Outcome) (_ message.Refusal, additions message.Additions) {
 	code := outcome.Refusal
 	switch {
+	case code == message.ErrStranger:
+		additions = additions.WithSetbacks(outcome.Setbacks)
 	case code == message.ErrWork:
 		additions = additions.With(message.TagChallenge, message.Encode(nil, outcome.Challenge))
 	case code == message.ErrLost && batch.Recent != nil && !outcome.Checked:

@@ -44,7 +44,7 @@ func TestAConvertedStateMissesNoLossBeyondItsRecentList(t *testing.T) {
 		isRival     bool
 		want        string
 	}{
-		"a rival's texts":             {keysUpTo("x", 3), texts, true, "[[4 140]] [] unchecked [[1 3]] []"},
+		"a rival's texts":             {keysUpTo("x", 3), texts, true, "[] [] unchecked [[1 140]] []"},
 		"a rival with as many":        {keysUpTo("x", 140), texts, true, "[] [] unchecked [[1 140]] []"},
 		"a rival's file":              {[]string{"fx"}, append([]string{"f"}, texts...), true, "[[1 140]] [] unchecked [] [[1 1]]"},
 		"a recent text proves others": {texts[:100], texts[100:], false, "[[101 140]] [] unchecked [] []"},
@@ -92,4 +92,18 @@ func TestAConvertedStateIsToldOfWhatOnlyItsMarksCover(t *testing.T) {
 	k.expectLoss(nothingLost)
 	r.restore()
 	r.convert(k.state).expectLoss("[] [] unchecked [[3 3]] [[1 1]]")
+}
+
+// The state has no print of its first texts, so a rival store's look just like them.
+func TestATextThatARivalStoreHasInAnEarlyPlaceIsNotCalledLost(t *testing.T) {
+	r := newRestorable(t)
+	empty, begun := r.snapshot(), r.newState()
+	r.sendAll(begun, "t140")
+	r.backUp()
+	empty()
+	k := r.convert(r.sendAll(begun, keysUpTo("t", 140)...))
+	r.restore()
+	if _, loss := k.connect(); loss.Messages.Has(140) {
+		t.Errorf("the inbox has message 140 as its first, and the source was told: %v", &loss)
+	}
 }

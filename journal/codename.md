@@ -34,7 +34,7 @@ None of these was built. They lost on the reasoning given.
 
 ## What cannot be told
 
-A visit knows nothing of the last. A restore between visits shows only as smaller counts, or as unknown words if it goes back before the first letter.
+A visit knows nothing of the last. The inbox [says when it has gone back](bugs/old-copy-untold.md), but only smaller counts show what that took, or unknown words if it went back before the first letter.
 A reply from a key that has since been revoked is withheld, even if the source has read it before. An old invitation and an inbox that hides the masthead bring a revoked key back until that invitation's masthead is due.
 
 ## Numbers

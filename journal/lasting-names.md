@@ -9,14 +9,17 @@ A part is now named by its letter's key, its content, and the reporter whom the 
 
 | Option | Outcome |
 | --- | --- |
-| Freeze the list of readers in the conversation's file | It needs nothing of the inbox. But a codename has no file, and two copies can freeze different lists. |
+| Freeze the list of readers in the conversation's file | Kept as the default for a file that the earlier release has used, since a part may still be on its way under that name. It is not enough: a codename has no file, and two copies can freeze different lists. |
 | Count dropped keys in the name | A revocation would still bring a deleted tip back. |
 | Send the earlier names along, and have the inbox check each | It adds no round trip, but changes the rule of exactly once on the inbox's busiest path. |
 | **Ask the inbox which print a name has** | Chosen. A print follows from the name and the inbox's key alone, so the store does no work, and the source's ledger says whether it has had the part. |
 
 The source tries the last list that the earlier release knew, the present one, and each list within one change of the first. A letter of that release from two or more changes before the upgrade can still arrive again.
-A conversation that this release has begun never asks. A returning codename always does, since nothing shows which release it has used. If the inbox is too old to answer, those go on under the earlier names.
+A conversation that this release has begun never asks. A returning codename always does, since nothing shows which release it has used. If the inbox is too old to answer, a codename uses the earlier names in every visit.
 The question lets whoever has a conversation and a letter's key test a guess at the letter, as sending it does already.
+
+We first let no change of reporters make a letter new. A tester then revoked the only reporter in mid-letter: the advised repeat was called saved, and nobody could open its text.
+So the name changes once all the reporters with whom it began are gone, and a letter for one reporter is named by that one's key. A letter from in between, which a later reporter can open, then arrives again. A codename knows only the changes since its invitation.
 
 For a removed upload, we first meant to give unsealed files an identity, as sealed ones have. That would have changed the `id` of every file that a restore takes, and dropped the check that the saved bytes are the file's.
 So the inbox now forgets a removal when it is asked to, and the upload begins again under its first key.

@@ -166,7 +166,7 @@ A fifth reader, who had written none of them, took the six checks that the first
 - No test of 81d37841 noticed a spoilt part of a file without a digest either. It demanded that such a download goes on from its own part, as `TestAnInterruptedDownloadHasNoNameAndGoesOnOnlyFromItsOwnPart` does.
 - The two expected failures that became ordinary tests keep their limits.
 
-`TestEachLossIsExactAndNothingArrivesTwice` is stricter than the rule in allowing no unchecked file. Of 150 seeds, one that it does not play by default has two, which only the marks of a state that had passed a loss cover.
+`TestEachLossIsExactAndNothingArrivesTwice` is stricter than the rule in allowing no unchecked file. Of 150 seeds, one that it does not play by default has two, which only the marks of a state that had passed a loss cover. The test now plays that seed, and allows just so many as a later backup had brought back.
 
 ## A sixth reading
 

@@ -13,7 +13,7 @@ An old part counts as saved only if the store proves that, and as lost only if t
 | --- | --- |
 | The store knows the state's base, or has a later text in its very place. Texts are chained, so that proves all before it. | Saved |
 | Only the number is known, and the store has something under it. | Unchecked |
-| The store lacks it, but has a stranger, and one of the two has no lasting name. A stranger is an entry that the source has never seen, or was told is gone. | Unchecked |
+| The store lacks it, but has a stranger, and one of the two has no lasting name. A stranger is an entry that the source has never seen, was told is gone, or cannot prove to be its own. | Unchecked |
 | Only the number is known, and the earlier release had passed a loss without keeping what that took. | Unchecked |
 | The state had passed a loss, and its marks cover more than it has receipts for. | Unchecked |
 | It may be a file that the fifth release's outbox sends again. | Unchecked |
@@ -23,7 +23,7 @@ An old part counts as saved only if the store proves that, and as lost only if t
 | --- | --- |
 | Call all that is doubtful lost. | One deep restore would then call a whole conversation lost, and much of it would arrive twice. |
 | Let every stranger cast doubt. | A file that is lost beside an old one of another print would be unchecked, although an unsealed file keeps its print. |
-| Count every unproven place as a stranger. | An ordinary restore could then name nothing as lost to a state of the first four releases. [One wrong answer stays](bugs/upgrade-hides-loss.md) for that. |
+| Take a text in an unproven place for the source's own. | An ordinary restore would name more as lost to a state of the first four releases, but [that can be false](bugs/upgrade-hides-loss.md). |
 
 A wrong guess: we took the third and fourth releases to have kept no trace of a loss. Their states count losses, and the conversion had skipped that field. It cannot go into the state, which has no place to store it, so the ledger keeps it.
 

@@ -202,13 +202,16 @@ func testLossOfWhatCameBack(r *restorable) {
 	r.run(`^No new replies`, "replies")
 }
 
+// wentBack is said once of a restore that has taken nothing which the conversation has seen saved.
+const wentBack = `On [^\n]* the inbox went back to [^\n]*\n`
+
 func testHarmlessLoss(r *restorable) {
 	for _, args := range [][]string{{"replies"}, {"send", "--file", "big"}, {"send", "two"}} {
 		r.backUp()
 		r.run("is saved", "inbox", "reply", r.stream, "thanks")
 		r.run("thanks", "replies")
 		r.restore()
-		r.run(`^(No new replies|(big: [^\n]*\n)*Saved)`, args...)
+		r.run(`^`+wentBack+`(No new replies|(big: [^\n]*\n)*Saved)`, args...)
 	}
 	r.expectHeld("one big two")
 }
@@ -273,7 +276,7 @@ func testRepliesComeOnce(r *restorable) {
 		post(n + 1)
 	}
 	r.backUp()
-	all := "^"
+	all := "^" + wentBack
 	for n := range many {
 		all += fmt.Sprintf(`Reply \w{8}:\n  \| text %d\n\n`, n+1)
 	}
@@ -282,13 +285,13 @@ func testRepliesComeOnce(r *restorable) {
 	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text %d\n`, many+1), "replies")
 	r.restore()
 	post(many+2, many+1)
-	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text %d\n\n$`, many+2), "replies")
+	r.run(fmt.Sprintf(`^`+wentBack+`Reply \w{8}:\n  \| text %d\n\n$`, many+2), "replies")
 	r.expectAllTaken()
 	r.run(fmt.Sprintf(`^Reply \w{8}:\n  \| text 1\n.*Reply \w{8}:\n  \| text %d\n\nReply \w{8}:\n  \| text %d\n\nNo new`, many+2, many+1), "replies", "--all")
 
 	r.copyStore("rival", "tips/store")
 	post(1)
-	r.run(`^Reply \w{8}:\n  \| the rival\n\n$`, "replies")
+	r.run(`^`+wentBack+`Reply \w{8}:\n  \| the rival\n\n$`, "replies")
 	r.expectAllTaken()
 
 	r.run("Saved", "send", "two")
@@ -319,7 +322,7 @@ func testFileSavedLongAgo(r *restorable) {
 	r.run("Saved as", "replies", "--into", "saved")
 	r.fillRecentList()
 	r.restore()
-	r.run("^No new replies", "replies")
+	r.run("^"+wentBack+"No new replies", "replies")
 	r.expectAllTaken()
 }
 

@@ -35,10 +35,11 @@ func (p *post) queueAndFlush(letters ...lanternpost.Letter) {
 func TestNoChangeOfReportersMakesALetterNew(t *testing.T) {
 	t.Parallel()
 	p, e, ctx := newPost(t), newEditor(), testkit.Context(t)
-	p.invite(e.sign(time.Hour, alice))
+	carol := testkit.Must(seal.NewKey("carol"))
+	p.invite(e.sign(time.Hour, alice, carol))
 	tip := p.onDisk("tip", 10)
 	id := testkit.Must(p.open().Queue(tip))
-	for _, reporters := range [][]*seal.Key{{alice, bob}, {bob}} {
+	for _, reporters := range [][]*seal.Key{{alice, bob, carol}, {alice, bob}} {
 		p.publish(e.sign(time.Hour, reporters...))
 		testkit.Must(0, meetLoss(ctx, p.open()))
 		if again := testkit.Must(p.open().Queue(tip)); again != id || len(testkit.Must(p.open().Outbox())) != 1 {
@@ -48,6 +49,19 @@ func TestNoChangeOfReportersMakesALetterNew(t *testing.T) {
 		if len(p.held()) != 2 {
 			t.Fatalf("the inbox has %d parts", len(p.held()))
 		}
+	}
+}
+
+func TestALetterThatNoReporterCanOpenIsSealedAgainOnce(t *testing.T) {
+	t.Parallel()
+	p, e, newAlice := newPost(t), newEditor(), testkit.Must(seal.NewKey("alice"))
+	p.invite(e.sign(time.Hour, alice))
+	for _, reporters := range [][]*seal.Key{{alice}, {newAlice}, {newAlice, bob}} {
+		p.publish(e.sign(time.Hour, reporters...))
+		testkit.Must(0, errors.Join(p.sendFor(p.open(), "", "for all"), p.sendFor(p.open(), "alice", "for alice")))
+	}
+	if p.expectTips(newAlice, "for all", "for alice"); len(p.held()) != 4 {
+		t.Errorf("the inbox has %d parts", len(p.held()))
 	}
 }
 
@@ -107,6 +121,14 @@ func TestWhatWasNamedByItsReadersArrivesOnce(t *testing.T) {
 	p.queueAndFlush(letters()...) // whose OnLoss would fail
 	if after := p.ids(); len(after) != 6 || slices.ContainsFunc(after, func(id inbox.MessageID) bool { return !slices.Contains(before, id) }) {
 		t.Errorf("the inbox had %v, and has %v after a restore", before, after)
+	}
+}
+
+func TestAnEarlierReleasesLetterForOneReporterIsNotTheOneForAll(t *testing.T) {
+	t.Parallel()
+	p, _ := namedByReaders(t, "private.toml")
+	if p.queueAndFlush(letter("4", "four")); len(p.held()) != 2 {
+		t.Errorf("the inbox has %d parts", len(p.held()))
 	}
 }
 

@@ -106,7 +106,7 @@ func TestASavedFileIsNotSentAgainBehindManyOthers(t *testing.T) {
 	}
 }
 
-func TestASavedFileIsSealedForANewReporterOnlyUnderANewKey(t *testing.T) {
+func TestARepeatSealsItsSavedFileForANewReporter(t *testing.T) {
 	t.Parallel()
 	p := newPost(t)
 	p.cfg.Invitation = invitationTo(p.cfg.Inbox, alice)
@@ -116,9 +116,6 @@ func TestASavedFileIsSealedForANewReporterOnlyUnderANewKey(t *testing.T) {
 	}
 	p.dropAlice()
 	p.cfg.Invitation = nil
-	testkit.Must(0, talk.Send(testkit.Context(t), tip, nil))
-	p.expectTips(bob)
-	tip.Key = "another"
 	testkit.Must(0, talk.Send(testkit.Context(t), tip, nil))
 	p.expectTips(bob, "1 1")
 }

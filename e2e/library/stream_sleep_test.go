@@ -51,3 +51,24 @@ func TestAPhoneFetchesKeepsAndSleepsAgain(t *testing.T) {
 		t.Errorf("after Send and Sleep the client is %s", client.Status().State)
 	}
 }
+
+func TestAFlushThatIsUnderWayDoesNotUndoSleep(t *testing.T) {
+	t.Parallel()
+	p := newPost(t)
+	p.cfg.OnSaved = func(saved lanternpost.Saved) error {
+		if saved.Message != 0 {
+			p.client.Sleep()
+		}
+		return nil
+	}
+	talk := p.open()
+	testkit.Must(p.stream.Waiting(testkit.Context(t)))
+	testkit.Must(talk.Queue(letter("", "caption", "photo")))
+	p.flushAndExpect(talk, "caption photo")
+	for status := range p.stream.Watch(testkit.Context(t)) {
+		if status.Connection == lanternpost.Sleeping {
+			return
+		}
+	}
+	t.Error("the client stays awake")
+}

@@ -83,10 +83,11 @@ func TestAConversationOfEachReleaseIsToldExactlyWhatIsLost(t *testing.T) {
 			if u = upgradeSource(t, release, "untold.toml"); i == 0 { // which kept no receipt for a file
 				file = "[]"
 			}
-			if i < 4 { // which kept the print of only their last text
-				file += " unchecked [[1 1]] []"
+			want := "[[2 2]] " + file
+			if i < 4 { // which kept the print of only their last text, so the store's may be either
+				want = "[] " + file + " unchecked [[1 2]] []"
 			}
-			u.expectLoss("with-one", "[[2 2]] "+file) // at its very first connection
+			u.expectLoss("with-one", want) // at its very first connection
 			var saved lanternpost.Saved
 			u.cfg.OnSaved = func(receipt lanternpost.Saved) error { saved = receipt; return nil }
 			if testkit.Must(0, u.open().Send(testkit.Context(t), u.onDisk("", 1), nil)); saved.File != min(uint64(i), 1)+1 {
@@ -105,7 +106,7 @@ func TestALossThatAnEarlierReleaseHasToldIsNotToldAgain(t *testing.T) {
 			upgradeSource(t, release, "told.toml").expectLoss("with-one", nothing)
 			upgradeSource(t, release, "told.toml").expectLoss("with-none", "[[1 1]] []")
 			if i < 2 { // these kept no trace of a gap once they had sent the next message
-				upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[3 3]] [] unchecked [[1 2]] []")
+				upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[] [] unchecked [[1 3]] []")
 				return
 			}
 			upgradeSource(t, release, "gone-on.toml").expectLoss("with-one", "[[3 3]] []")
@@ -159,7 +160,7 @@ func TestARivalStoreHidesNoLossFromAnEarlierRelease(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			u := upgradeSource(t, release+"-rival", "untold.toml")
-			u.expectLoss("with-others", "[[4 140]] [] unchecked [[1 3]] []")
+			u.expectLoss("with-others", "[] [] unchecked [[1 140]] []")
 			u.expectLoss("with-others", nothing)
 		})
 	}

@@ -17,6 +17,7 @@ import (
 func ForCodename(secret crypt.Secret, inbox message.Address, masthead seal.Masthead, now time.Time) (*File, error) {
 	state := message.NewStateOf(message.Secret(secret.Derive("lanternpost codename stream 1")), inbox, now)
 	f := &File{Conversation: Conversation{State: state}, path: noPath, storage: newMemory()}
+	f.naming = naming{Earlier: f.digestsOf(masthead.Reporters), Untried: true}
 	return f, f.create(masthead, secret.Derive("lanternpost codename reply key 1"), nil)
 }
 

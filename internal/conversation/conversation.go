@@ -22,14 +22,14 @@ type Conversation struct {
 	Newsroom  Newsroom
 	// formerReporters has the cards that it has given up, oldest first.
 	formerReporters seal.Cards
-	// namedFor is nil unless an earlier release may have sealed letters. See earlierReaders.
-	namedFor []string
+	naming          naming
 	// items has the texts and files that the inbox is known to have had, and handled the replies that the source has had.
 	items, handled List
 	earlierReplies earlierReplies
 	// savedHead and items are the ledger of what the inbox has had. left has the numbers of the letters that the outbox has delivered.
 	savedHead message.LedgerHead
 	left      List
+	setbacks  setbacks
 	withheld  withholding
 	// unconfirmed has the handled replies of which the inbox has yet to hear that the source has their content.
 	unconfirmed []Confirmation

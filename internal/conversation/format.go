@@ -1,6 +1,7 @@
 package conversation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -26,6 +27,7 @@ type document struct {
 	Sealing     *savedSealing      `toml:"sealing,omitempty"`
 	Saved       message.LedgerHead `toml:"saved,omitempty"`
 	Withheld    withholding        `toml:"withheld,omitempty"`
+	Setbacks    *setbacks          `toml:"went_back,omitempty"`
 	Left        *savedList         `toml:"left,omitempty"`
 	Items       *savedList         `toml:"items,omitempty"`
 	Handled     *savedList         `toml:"handled,omitempty"`
@@ -99,7 +101,7 @@ func (d document) conversation() (c Conversation, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.savedHead, c.withheld, c.version = d.Saved, d.Withheld, d.Version
+	c.savedHead, c.withheld, c.setbacks, c.version = d.Saved, d.Withheld, *cmp.Or(d.Setbacks, new(setbacks)), d.Version
 	c.savedHead.Files = max(c.savedHead.Files, files.last)
 	if err = c.loadSends(d); c.version < 7 { // late, since it notes how many replies have come
 		c.carryOnSaved(files, d.LatestLoss, message.UncountedLosses(d.Stream) > 0)
@@ -112,7 +114,7 @@ func (c *Conversation) encode() ([]byte, error) {
 	d.Saved, d.Left, d.Letters = c.savedHead, c.left.save(), c.letters.save()
 	d.Unconfirmed, d.EarlierReplies = saveConfirmations(c.unconfirmed), c.earlierReplies
 	d.Items, d.Handled = c.items.save(), c.handled.save()
-	d.Cancels, d.Withheld = c.cancels.save(), c.withheld
+	d.Cancels, d.Withheld, d.Setbacks = c.cancels.save(), c.withheld, c.setbacks.save()
 	c.saveSends(&d)
 	unlocked, err := config.Encode(d)
 	return c.withOwnerSecret(unlocked), err

@@ -5,14 +5,55 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 )
 
-// A part's name follows from its letter's key, its content and the reporter whom the letter is For, and from nothing that can change.
-// Earlier releases named a sealed part by all its readers, and gave a file whose upload was removed another name. So where one of
-// them may have sent a part, it goes under whichever name the ledger knows.
+// A part's name follows from its letter's key, its content and the reporter whom the letter is For. No change of reporters
+// alters it while one of them may be able to open the saved copy. Earlier releases named a sealed part by all its readers, and gave a
+// file whose upload was removed another name. So where one of them may have sent a part, it goes under whichever name the ledger knows.
+
+// naming is what a sealed conversation's names need of its past. It has digests of cards.
+type naming struct {
+	// Founders have been reporters ever since Generation began, which is empty at first. It ends once none of them is left.
+	Founders   []string `toml:"founders"`
+	Generation string   `toml:"generation,omitempty"`
+	// Earlier is nil unless an earlier release may have sealed letters, and then has the last reporters that it knew.
+	Earlier []string `toml:"earlier,omitempty"`
+	// Changed says that those may have been fewer before.
+	Changed bool `toml:"changed,omitempty"`
+	// Untried says that a new codename has yet to find out whether its inbox can give prints.
+	Untried bool `toml:"untried,omitempty"`
+}
+
+func (c *Conversation) digestsOf(cards seal.Cards) (digests []string) {
+	for _, card := range cards {
+		digests = append(digests, c.digest("\x1b"+card.String()))
+	}
+	return digests
+}
+
+func (c *Conversation) generationOf(founders seal.Cards) string {
+	return strings.Join(c.digestsOf(founders), "")
+}
+
+// followFounders follows each change of reporters.
+func (c *Conversation) followFounders() {
+	n, present := &c.naming, c.digestsOf(c.Reporters)
+	isFirst := n.Founders == nil
+	if n.Founders = slices.DeleteFunc(slices.Clone(n.Founders), func(card string) bool { return !slices.Contains(present, card) }); len(n.Founders) > 0 {
+		return
+	} else if n.Founders = present; !isFirst {
+		n.Generation = c.generationOf(c.Reporters)
+	}
+}
+
+// NoteEarlierNames says that an earlier release may have sealed letters of the conversation, for the present reporters or, if those have changed, for others.
+func (c *Conversation) NoteEarlierNames(changed bool) {
+	c.naming.Earlier, c.naming.Changed, c.naming.Untried = c.digestsOf(c.Reporters), changed, false
+}
 
 // nameParts gives the text and the files their names.
 func (s *Sending) nameParts(readers seal.Cards) {
@@ -30,7 +71,7 @@ func (s *Sending) nameParts(readers seal.Cards) {
 	}
 	s.carriedTextName, s.isNamedSealed = s.textName, readers != nil
 	if s.isNamedSealed {
-		s.useNames(s.audiences(nil)[0])
+		s.useNames(s.ownAudience())
 	}
 }
 
@@ -61,37 +102,67 @@ func (s *Sending) useNames(audience string) {
 // isNamedByReaders reports whether an earlier release has queued the letter, and may have it on its way under those names.
 func (s *Sending) isNamedByReaders() bool { return s.Letter() != "" && !s.queued.Lasting }
 
-// audiences returns the one that the letter has unless the ledger knows another, and then the others that it may have had.
-func (s *Sending) audiences(earlier []seal.Cards) []string {
-	all := []string{"for " + s.For, fmt.Sprint(s.readers)}
-	if s.isNamedByReaders() {
-		slices.Reverse(all)
+// ownAudience is the one that the letter has unless the ledger knows another. A file that an earlier release has used keeps to
+// that one's names, since a part may still be on its way under them.
+func (s *Sending) ownAudience() string {
+	n := s.file.naming
+	switch keeps := n.Earlier != nil && !s.file.InMemory(); {
+	case s.isNamedByReaders() || keeps && s.For != "":
+		return fmt.Sprint(s.readers)
+	case keeps && n.Generation == "":
+		return fmt.Sprint(s.file.lastEarlierReaders())
+	}
+	return s.lastingAudience()
+}
+
+func (s *Sending) lastingAudience() string {
+	if s.For != "" {
+		return fmt.Sprint("for ", s.readers)
+	}
+	return "for all" + s.file.naming.Generation
+}
+
+// audiences returns its own, and then the others under which one of its readers may have a copy.
+func (s *Sending) audiences(earlier []seal.Cards) (all []string) {
+	add := func(audience string) {
+		if !slices.Contains(all, audience) {
+			all = append(all, audience)
+		}
+	}
+	add(s.ownAudience())
+	add(s.lastingAudience())
+	if s.file.naming.Earlier != nil {
+		add(fmt.Sprint(s.readers))
 	}
 	for _, readers := range earlier {
-		if s.For != "" {
-			readers = slices.DeleteFunc(slices.Clone(readers), func(card seal.Card) bool { return card.Name != s.For })
-		}
-		if audience := fmt.Sprint(readers); len(readers) > 0 && !slices.Contains(all, audience) {
-			all = append(all, audience)
+		if s.For != "" || !slices.ContainsFunc(readers, func(card seal.Card) bool { return slices.Contains(s.readers, card) }) {
+			continue
+		} else if add(fmt.Sprint(readers)); s.file.InMemory() { // another visit may have seen all its first reporters go
+			add("for all" + s.file.generationOf(readers))
 		}
 	}
 	return all
 }
 
-// earlierReaders returns the lists of reporters for which an earlier release may have sealed: the last that it knew, and those within one change of that.
-func (c *Conversation) earlierReaders() (lists []seal.Cards) {
-	var last seal.Cards
+func (c *Conversation) lastEarlierReaders() (last seal.Cards) {
 	known := slices.Concat(c.Reporters, c.formerReporters)
-	for _, digest := range c.namedFor {
-		if at := slices.IndexFunc(known, func(card seal.Card) bool { return c.digestOfCard(card) == digest }); at >= 0 {
+	digests := c.digestsOf(known)
+	for _, digest := range c.naming.Earlier {
+		if at := slices.Index(digests, digest); at >= 0 {
 			last = append(last, known[at])
 		}
 	}
+	return last
+}
+
+// earlierReaders returns the lists of reporters for which an earlier release may have sealed: the last that it knew, and those within one change of that.
+func (c *Conversation) earlierReaders() (lists []seal.Cards) {
+	last := c.lastEarlierReaders()
 	if last == nil {
 		return nil
 	}
 	lists = append(lists, last, c.Reporters)
-	for i := range last {
+	for i := 0; i < len(last) && (len(last) > 2 || c.naming.Changed); i++ { // a list of one is also that of a letter For that one
 		lists = append(lists, slices.Delete(slices.Clone(last), i, i+1))
 	}
 	for _, gone := range c.formerReporters {
@@ -99,16 +170,6 @@ func (c *Conversation) earlierReaders() (lists []seal.Cards) {
 		lists = append(lists, slices.SortedFunc(slices.Values(with), func(a, b seal.Card) int { return cmp.Compare(a.Name, b.Name) }))
 	}
 	return lists
-}
-
-func (c *Conversation) digestOfCard(card seal.Card) string { return c.digest("\x1b" + card.String()) }
-
-// NoteEarlierNames says that an earlier release may have sealed letters of the conversation, for the present reporters.
-func (c *Conversation) NoteEarlierNames() {
-	c.namedFor = nil
-	for _, card := range c.Reporters {
-		c.namedFor = append(c.namedFor, c.digestOfCard(card))
-	}
 }
 
 // part is a text or a file, with the names that it may have. It goes under the first unless the ledger knows another.
@@ -171,9 +232,9 @@ func (c *Conversation) lookUp(ctx context.Context, printsOf PrintsOf, parts []pa
 
 // settleNames has the sealed texts of some letters, or else their files, take any names that an earlier release has given them.
 func (c *Courier) settleNames(ctx context.Context, l SendLine, letters []*Sending, kind message.ItemKind) error {
-	if c.File.namedFor == nil {
+	if c.File.naming.Earlier == nil {
 		return nil
-	} else if err := l.Learn(ctx); err != nil {
+	} else if err := l.Learn(ctx); err != nil || c.File.naming.Earlier == nil {
 		return err
 	}
 	var parts []part
@@ -191,15 +252,25 @@ func (c *Courier) settleNames(ctx context.Context, l SendLine, letters []*Sendin
 	}
 	found, err := c.File.lookUp(ctx, l.PrintsOf, parts)
 	for i := 0; i < len(parts) && err == nil; i++ {
-		if found == nil { // so only an earlier release's names can be there
+		if found == nil && c.File.InMemory() { // no visit can have found other names there than an earlier release's
 			parts[i].use(byReaders[i])
+		} else if found == nil {
+			parts[i].use(0)
 		} else if held := slices.IndexFunc(found[i], func(k message.Known) bool { return k.Held }); held >= 0 {
 			parts[i].use(held)
 		} else {
 			parts[i].use(max(0, slices.IndexFunc(found[i], isKnown)))
 		}
 	}
-	return err
+	if err != nil || !c.File.naming.Untried {
+		return err
+	}
+	return c.File.Update(func(c *Conversation) {
+		if c.naming.Untried && found != nil {
+			c.naming.Earlier = nil
+		}
+		c.naming.Untried = false
+	})
 }
 
 func isKnown(k message.Known) bool { return k.Number != 0 }

@@ -27,6 +27,7 @@ func (c *Conversation) TakeReporters(m seal.Masthead) {
 	c.Newsroom = Newsroom{Stamp: m.Stamp}
 	former := slices.DeleteFunc(slices.Concat(c.formerReporters, c.Reporters), isKept)
 	c.Reporters, c.formerReporters = m.Reporters, former[max(0, len(former)-maxFormerReporters):]
+	c.followFounders()
 }
 
 // FollowMasthead takes a checked masthead only if the conversation's newsroom key has signed it after the present one.

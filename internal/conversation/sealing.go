@@ -15,9 +15,7 @@ type savedSealing struct {
 	Reporters seal.Cards `toml:"reporters"`
 	Former    seal.Cards `toml:"former_reporters,omitempty"`
 	Newsroom  *Newsroom  `toml:"newsroom,omitempty"`
-	// Lasting is unset in the file of a release that named letters by their readers. NamedFor then gets digests of the cards that it had last.
-	Lasting  bool     `toml:"lasting_names,omitempty"`
-	NamedFor []string `toml:"named_for,omitempty"`
+	Naming    *naming    `toml:"naming,omitempty"` // which a release that named letters by their readers lacks
 
 	// Versions 5 and 6 kept these prints of the replies that they had shown.
 	Signed *savedNumbering `toml:"signed,omitempty"`
@@ -31,8 +29,9 @@ func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
 		return errors.New("its keys for sealing are damaged")
 	}
 	c.Reporters, c.formerReporters, c.Newsroom = saved.Reporters, saved.Former, *cmp.Or(saved.Newsroom, new(Newsroom))
-	if c.namedFor = saved.NamedFor; !saved.Lasting {
-		c.NoteEarlierNames()
+	if c.naming = *cmp.Or(saved.Naming, new(naming)); saved.Naming == nil {
+		c.followFounders()
+		c.NoteEarlierNames(c.Newsroom.Changed)
 	}
 	return nil
 }
@@ -41,7 +40,7 @@ func (c *Conversation) saveSealing() *savedSealing {
 	if c.Reporters == nil {
 		return nil
 	}
-	saved := &savedSealing{ReplyKey: c.replyKey.Export(), Reporters: c.Reporters, Former: c.formerReporters, Lasting: true, NamedFor: c.namedFor}
+	saved := &savedSealing{ReplyKey: c.replyKey.Export(), Reporters: c.Reporters, Former: c.formerReporters, Naming: &c.naming}
 	if !c.Newsroom.Stamp.IsZero() {
 		saved.Newsroom = &c.Newsroom
 	}

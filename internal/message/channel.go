@@ -43,6 +43,7 @@ type channel struct {
 	// hungUpAt is a place that has ended a connection without a word, until another has worked. Its process has
 	// likely restarted and lost its prekey, so early data would only double the cost of coming back.
 	hungUpAt    string
+	setbacks    []Setback
 	welcome     *Welcome     // the latest
 	heardFences uint64       // the count that ErrFenced last gave
 	midFrame    bool         // a frame has begun to arrive, and neither it nor a later one has ended

@@ -84,6 +84,8 @@ const (
 	tagKnownOnly = 51
 	// tagPrintsOf has some Names in a KindList, and their prints in its KindListed.
 	tagPrintsOf = 60
+	// tagSetbacks is in a connection's first welcome, and in ErrStranger.
+	tagSetbacks = 61
 	// tagSpread is in a welcome: the seconds over which its process's idle streams are to come back.
 	tagSpread = 41
 	// tagNames is in the welcome of an inbox that saves each name once, and lists what it has had.

@@ -59,17 +59,21 @@ func (s Scope) hasForgotten(e Entry) bool {
 	return e.Kind == ItemMessage && e.Was != Print{} && e.Number <= s.Forgotten
 }
 
-// unprovenMessages returns those that go by their numbers, under which a rival copy of the store may have other texts.
-// Texts are chained, so one that the store has in its place proves all before it.
-func (p *earlierPast) unprovenMessages(had things, held map[*thing]bool, list List, met Verdict) Runs {
+// lastProven returns the place up to which the store has the source's own texts. They are chained, so one that it has in its place proves all before it.
+func lastProven(had things, list List, met Verdict) uint64 {
 	proven := met.proven.LastMessage
 	for _, entry := range list.Entries {
 		if entry.Kind == ItemMessage && (entry.Was == met.last && met.last != Print{} || had.byPrint[thingKey{ItemMessage, entry.Was}] != nil) {
 			proven = max(proven, entry.Number)
 		}
 	}
+	return proven
+}
+
+// unprovenMessages returns those that go by their numbers, under which a rival copy of the store may have other texts.
+func (p *earlierPast) unprovenMessages(had things, held map[*thing]bool, list List, met Verdict) Runs {
 	forgotten := had.numbers(ItemMessage, func(t *thing) bool { return t.counts() && !held[t] && list.hasForgotten(t.Entry) })
-	return p.Messages.With(forgotten).after(proven)
+	return p.Messages.With(forgotten).after(lastProven(had, list, met))
 }
 
 // unprovenFiles returns those that no print has found in the list. count is the source's last number for a file.
@@ -98,7 +102,7 @@ func (p *earlierPast) mistakableOf(kind ItemKind, had things, list List, met Ver
 	for _, entry := range list.Entries {
 		named[entry.Was] = named[entry.Was] || entry.Print != Print{}
 	}
-	strangers := false
+	strangers, proven := false, lastProven(had, list, met)
 	for _, entry := range list.Entries {
 		known := had.find(entry)
 		switch {
@@ -108,7 +112,7 @@ func (p *earlierPast) mistakableOf(kind ItemKind, had things, list List, met Ver
 			continue
 		case known != nil:
 			entry = known.Entry
-		case kind == ItemMessage && p.Messages.Has(entry.Number) &&
+		case kind == ItemMessage && p.Messages.Has(entry.Number) && (entry.Number <= proven || met.hasBase && !p.Unbroken) &&
 			!slices.ContainsFunc(met.missing, func(item Item) bool { return item.Kind == kind && item.Number == entry.Number }):
 			continue
 		}

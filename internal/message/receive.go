@@ -102,6 +102,7 @@ func (c *connection) onWelcome(body []byte) error {
 			close(c.welcoming)
 		}
 	}
+	ch.noteSetbacks(additions)
 	ch.welcome, ch.trouble, ch.state.Expires, ch.state.Work = &welcome, nil, welcome.Expires, 0
 	return ch.cargo.handle(c, KindWelcome, nil)
 }
@@ -123,6 +124,8 @@ func (c *connection) onRefusal(body []byte) error {
 		} else if !c.repeats {
 			ch.cargo.reassign(c, nil) // no copy is on its way
 		}
+	case ErrStranger:
+		ch.noteSetbacks(additions)
 	case ErrMoved:
 		ch.places.noteMove(hostPorts(additions.Get(TagPlaces)))
 	case ErrWork:

@@ -35,6 +35,7 @@ type view struct {
 	Fingerprint string              `json:"fingerprint"`
 	Reporters   []string            `json:"reporters"`
 	News        string              `json:"reporter_news,omitzero"`
+	WentBack    string              `json:"went_back,omitzero"`
 	Overdue     bool                `json:"overdue,omitzero"` // letters wait for the user to accept that
 	Folder      string              `json:"folder"`
 	StartedIn   string              `json:"started_in,omitzero"` // the program's working folder

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"lanternpost"
@@ -87,9 +88,12 @@ func (s *session) returnByCodename(ctx context.Context, name codename.Codename) 
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
 	return s.openCodename(name, func(talk *lanternpost.Conversation) error {
+		var stranger conversation.Stranger
 		switch err := rig.Rejoin(ctx, talk); {
 		case err == nil:
 			return nil
+		case errors.As(err, &stranger) && len(stranger.Setbacks) > 0:
+			return fmt.Errorf("%w. %s", errStranger, strings.TrimSuffix(conversation.DescribeSetbacks(stranger.Setbacks, true), "."))
 		case errors.Is(err, message.ErrStranger):
 			return errStranger
 		case errors.Is(err, lanternpost.ErrBanned):
@@ -133,6 +137,7 @@ func (s *session) openCodename(name codename.Codename, rejoin func(*lanternpost.
 	s.board.set(func(v *view) {
 		if v.Codename, v.Folder, v.Stored = true, "", false; rejoin != nil {
 			v.Had, v.CatchingUp = known, true
+			v.WentBack = conversation.DescribeSetbacks(file.SetbacksToldSince(new(conversation.Conversation)), true)
 		}
 	})
 	s.start()

@@ -3,6 +3,7 @@ package page
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -101,6 +102,14 @@ func (s *session) showReporters() {
 	}
 }
 
+// showSetbacks needs s.looking.
+func (s *session) showSetbacks() {
+	words := conversation.DescribeSetbacks(s.file.SetbacksToldSince(&s.opened.Conversation), s.opened.InMemory())
+	if known, _ := s.board.read(func(v *view) bool { return words == "" || strings.Contains(v.WentBack, words) }); !known {
+		s.board.set(func(v *view) { v.WentBack = strings.TrimSpace(v.WentBack + "\n" + words) })
+	}
+}
+
 // lookAtFile reloads s.file, and needs s.looking. It takes in the losses that any program has passed.
 func (s *session) lookAtFile() error {
 	if err := s.file.Reload(); err != nil {
@@ -109,6 +118,7 @@ func (s *session) lookAtFile() error {
 		return err
 	}
 	s.showReporters()
+	s.showSetbacks()
 	return s.takeReturned()
 }
 

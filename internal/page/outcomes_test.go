@@ -209,3 +209,23 @@ func TestACodenamesDownloadLeavesNoFigureAtTheInbox(t *testing.T) {
 		t.Errorf("the inbox has %+v", reply)
 	}
 }
+
+func TestACodenameIsToldOfARestoreBetweenItsVisits(t *testing.T) {
+	t.Parallel()
+	v, n := newVisitor(t), newNewsroom(t)
+	toEmpty, words := n.backUp(), n.beginCodename()
+	n.call(200, "POST /api/letters", textLetter("one"))
+	toOne := n.backUp()
+	if v := n.comeBack(words); v.WentBack != "" {
+		t.Errorf("it is told %q", v.WentBack)
+	}
+	n.call(200, "POST /api/letters", textLetter("two"))
+	n.stop()
+	toOne()
+	n.comeBack(words)
+	v.visit(n, "the inbox went back to a copy from about")
+	n.stop()
+	toEmpty()
+	n.start()
+	n.refuses("POST /api/codename/return", words, "the inbox went back to")
+}

@@ -6,7 +6,7 @@ Status: partly fixed
 That release's state has no trace of a file, so the state and the store have the same bytes in both (`TestKnownBugUpgradeHidesLossOfAFile`). The conversation therefore says, once, how many files the inbox has had, and that it has nothing to compare that with.
 
 Nor can a state tell what a store has in its early places, until it has had a list. It kept the prints of its last 128 items, or before the fifth release of one text. In one history the store's only text is the first of the source's 140. In the other, the store is a rival copy, and that text is the 140th.
-The state and the answers look the same, so message 1 is [unchecked](../unchecked-after-an-upgrade.md), and message 140 is called lost in both (`TestKnownBugUpgradeHidesLossOfAPlace`). To call all 140 unchecked would be true, but would hide from every ordinary restore what it has taken.
+The state and the answers look the same, so all 140 are [unchecked](../unchecked-after-an-upgrade.md), which is true in both (`TestATextThatARivalStoreHasInAnEarlyPlaceIsNotCalledLost`). Message 140 used to be called lost. The cost is that an ordinary restore, which such a state meets at its first connection, now says "unchecked" where it said "lost".
 
 **Found by** the model that designed [marks](../restores.md).
 
@@ -24,4 +24,4 @@ It now goes into the outbox, and leaves unsent only once the inbox has accepted 
 **Both pairs, checked** by the second reader of the replaced tests, a model. They hold. To try the store's text as message 140, a source needs the hash of place 139, and its state has only a print of that, or nothing.
 Marks do not help either: a rival copy that has the 140th text looks like a rival that has any other.
 
-**What a user can still meet.** Earlier releases kept too little of what they sent, so a restore can leave some of that unchecked, and a text that is called lost can be among those under another number. A file of the first release that a restore took before the source upgraded is lost untold, so the conversation says once how many files the inbox has had.
+**What a user can still meet.** Earlier releases kept too little of what they sent, so a restore can leave some of that unchecked. A file of the first release that a restore took before the source upgraded is lost untold, so the conversation says once how many files the inbox has had.

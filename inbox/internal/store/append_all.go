@@ -83,4 +83,7 @@ func (a *appendAllCall) request(c *codec) {
 
 func (a *appendAllCall) answer(c *codec) {
 	many(c, &a.outcomes, (*Outcome).fields)
+	for i := range a.outcomes {
+		a.outcomes[i].laterFields(c)
+	}
 }

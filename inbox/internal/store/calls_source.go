@@ -110,6 +110,14 @@ func (i *Incoming) fields(c *codec) {
 
 func (a *appendCall) answer(c *codec) {
 	a.outcome.fields(c)
+	a.outcome.laterFields(c)
+}
+
+// laterFields end an answer, where the seventh release has none.
+func (o *Outcome) laterFields(c *codec) {
+	if !c.reading || !c.ended() {
+		(*setbacks)(&o.Setbacks).fields(c)
+	}
 }
 
 func (o *Outcome) fields(c *codec) {

@@ -86,6 +86,7 @@ func (t *txn) hold(why Cause) { t.joinHold(why, randomID()) }
 
 // holdAnew is for a store that has come back. A hold that it has brought along may have ended since, so it must spare no reply.
 func (t *txn) holdAnew(why Cause) {
+	t.noteComingBack()
 	why, t.Hold = max(why, t.Hold.Cause), holdRecord{}
 	t.hold(why)
 }

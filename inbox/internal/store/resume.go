@@ -156,6 +156,7 @@ func (r resumeCall) endHold(t *txn) (overtaken bool, _ error) {
 	if t.Hold = (holdRecord{ID: r.first}); r.decided != nil {
 		t.save(resumedKey(), r.decided)
 	}
+	t.noteResumption(r.how != Latest)
 	t.delete(heldAtKey())
 	t.notices = append(t.notices, notice{kind: noticeUnknown})
 	return false, nil

@@ -99,6 +99,7 @@ function show(next) {
   if (state.phase !== "open") return;
   setText($("had"), state.had ? describeHad(state) : "");
   if (before.phase === "open" && String(state.reporters) !== String(before.reporters)) offerReporters(true);
+  setText($("went-back"), state.went_back ?? "");
   setText($("news"), state.reporter_news ?? "");
   $("overdue").hidden = !state.overdue;
   if (String(state.reporters) !== String(before.reporters)) for (const {entry} of shown.values()) if (entry.letter) showEntry(entry);
@@ -135,7 +136,7 @@ function enterPhase() {
   $("left").textContent = $("left").hidden ? "" : `The folder ${state.folder}, which holds files that Lanternpost does not know`;
   $("keep").textContent = state.phase === "forgetting" ? "Close" : state.codename ? "Stay" : "Keep it";
   for (const id of ["invite", "begin", "unlock"]) $(id).reset();
-  for (const id of ["thread", "spoken", "lost", "waiting", "problems", "news", "had"]) $(id).replaceChildren();
+  for (const id of ["thread", "spoken", "lost", "waiting", "problems", "news", "had", "went-back"]) $(id).replaceChildren();
   shown.clear();
   wanted.clear();
   offerReporters((state.reporters ?? []).length > 1);

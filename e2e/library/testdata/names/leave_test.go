@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/testkit"
@@ -28,10 +29,11 @@ func TestLeave(t *testing.T) {
 	testkit.Must(0, p.DeleteStream(ctx, p.id()))
 
 	p.cfg.Path, p.cfg.OnProgress = filepath.Join(out, "conversations", "sealed.toml"), nil
-	p.takeReporters(alice)
+	e, century := newEditor(), 100*365*24*time.Hour
+	p.invite(e.sign(century, alice))
 	testkit.Must(p.open().Queue(letter("1", "one", "first")))
 	testkit.Must(0, p.open().Flush(ctx))
-	p.takeReporters(alice, bob)
+	p.invite(e.sign(century, alice, bob))
 	private := letter("2", "two", "second")
 	private.For = "bob"
 	testkit.Must(p.open().Queue(private))
@@ -41,5 +43,9 @@ func TestLeave(t *testing.T) {
 	if err := p.open().Flush(ctx); !errors.Is(err, errCrash) {
 		t.Fatal(err)
 	}
+	p.cfg.Path, p.cfg.OnSaved = filepath.Join(out, "conversations", "private.toml"), nil
+	private = letter("4", "four")
+	private.For = "alice"
+	testkit.Must(0, p.open().Send(ctx, private, nil))
 	p.copyTo(filepath.Join(out, "store"))
 }

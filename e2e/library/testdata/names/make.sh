@@ -1,5 +1,5 @@
 #!/bin/bash
-# Has a release leave a store and two conversations, as COMMIT.zip. usage: make.sh COMMIT
+# Has a release leave a store and three conversations, as COMMIT.zip. usage: make.sh COMMIT
 set -eu
 cd "$(dirname "$0")"
 work=$(mktemp -d)
