@@ -174,6 +174,8 @@ type source struct {
 	telling  *sync.Mutex // keeps the call's receipts apart
 	// wake works once, so that a Sleep in mid-call holds.
 	wake func()
+	// sendsOnly has its lines fetch no reply's body, behind which a receipt or a masthead would wait.
+	sendsOnly bool
 	// knownOnly keeps its lines from beginning a stream.
 	knownOnly bool
 }
@@ -186,7 +188,7 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
 	s := source{client: c.client, cfg: &c.cfg, idle: &c.idle, news: &c.news, telling: new(sync.Mutex), patience: &conversation.Patience{Timeout: cmp.Or(c.cfg.Timeout, math.MaxInt64)}}.withFile(c.hold())
-	s.wake = sync.OnceFunc(func() { c.client.core.health.setAsleep(false) })
+	s.wake = sync.OnceFunc(c.client.wake)
 	s.file.EndWith(ctx)
 	err := s.file.Reload()
 	if err == nil {
@@ -200,6 +202,16 @@ func (c *Conversation) call(ctx context.Context, do func(context.Context, source
 	}
 	return err
 }
+
+// sendCall is call for one that receives nothing.
+func (c *Conversation) sendCall(ctx context.Context, do func(context.Context, source) error) error {
+	return c.call(ctx, func(ctx context.Context, s source) error {
+		s.sendsOnly = true
+		return do(ctx, s)
+	})
+}
+
+func (c *Client) wake() { c.core.health.setAsleep(false) }
 
 func (s source) withFile(file *conversation.File) source {
 	s.file = file

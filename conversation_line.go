@@ -47,7 +47,7 @@ func (s source) open(state message.State) (*line, error) {
 	}
 	s.wake()
 	watch := s.news.watch(s.file)
-	route := message.Route{Resumed: true, Masthead: watch, KnownOnly: s.knownOnly, KeepsNothing: s.file.InMemory()} // calls share only the file, as processes do
+	route := message.Route{Resumed: true, Masthead: watch, KnownOnly: s.knownOnly, CountsOnly: s.sendsOnly, KeepsNothing: s.file.InMemory()} // calls share only the file, as processes do
 	stream, err := s.client.startRun(asStored.WithRepeats(), route)
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ const (
 	mastheadLife = time.Minute
 )
 
-// ErrOverdue means that a letter has not left, since the inbox shows no confirmation of the reporters although the newsroom has promised one by now.
+// ErrOverdue means that no more of a letter has left, since the inbox shows no confirmation of the reporters although the newsroom has promised one by now.
 // It may be hiding that a key is revoked. Show ReporterNews, and call [Conversation.AcceptOverdue] only if the user wants to send all the same.
 var ErrOverdue = errors.New("the letter is held back, since the newsroom's confirmation of its reporters is overdue")
 
@@ -30,7 +30,7 @@ var errUnheard = fmt.Errorf("the inbox has not said for a minute whether the rep
 
 func init() {
 	rig.LearnReporters = func(ctx context.Context, of any) error {
-		return of.(*Conversation).call(ctx, func(ctx context.Context, s source) error { return s.learnReporters(ctx, s.courier()) })
+		return of.(*Conversation).sendCall(ctx, func(ctx context.Context, s source) error { return s.learnReporters(ctx, s.courier()) })
 	}
 }
 

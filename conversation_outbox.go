@@ -80,7 +80,7 @@ func (c *Conversation) Queue(letter Letter) (id string, _ error) {
 // After an error, the first in the Outbox is the one that has failed. Call Flush again, which goes on from where it stopped, or Cancel that letter.
 // ErrLetterCancelled alone names no letter in the Outbox: another call has cancelled one, and the others are saved.
 func (c *Conversation) Flush(ctx context.Context) error {
-	return c.call(ctx, func(ctx context.Context, s source) error {
+	return c.sendCall(ctx, func(ctx context.Context, s source) error {
 		err := s.settleOwed(ctx)
 		if err == nil && s.file.Queued() != nil {
 			err = s.learnReporters(ctx, s.courier())

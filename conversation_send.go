@@ -43,7 +43,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 		}
 		files = append(files, file)
 	}
-	err = c.call(ctx, func(ctx context.Context, s source) error {
+	err = c.sendCall(ctx, func(ctx context.Context, s source) error {
 		if err := s.checkBeforeConverting(ctx); err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func (c *Conversation) Send(ctx context.Context, letter Letter, last func() erro
 
 func init() {
 	rig.DrawKey = func(ctx context.Context, of any, request conversation.KeyRequest) (held conversation.HeldKey, _ error) {
-		err := of.(*Conversation).call(ctx, func(ctx context.Context, s source) (err error) {
+		err := of.(*Conversation).sendCall(ctx, func(ctx context.Context, s source) (err error) {
 			if err = s.checkBeforeConverting(ctx); err == nil {
 				held, err = s.courier().DrawKey(ctx, request)
 			}
@@ -146,7 +146,9 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	if err != nil && ctx.Err() != nil { // as after Forget
 		l.forbidden.Store(permit() != nil)
 	} else if err != nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged
-		l.forbidden.Store(true)
+		if l.forbidden.Store(true); errors.Is(context.Cause(permitted), errUnheard) {
+			l.patience.KeepCounting()
+		}
 		return context.Cause(permitted)
 	}
 	return err

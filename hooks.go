@@ -27,7 +27,7 @@ func init() {
 	}
 	rig.Connect = func(ctx context.Context, of any) (*message.Stream, func() error, error) {
 		c := of.(*Conversation)
-		l, _, err := source{client: c.client, cfg: &c.cfg, idle: &c.idle, file: c.hold(), patience: &conversation.Patience{Timeout: time.Minute}}.connect(ctx)
+		l, _, err := source{client: c.client, cfg: &c.cfg, idle: &c.idle, wake: c.client.wake, file: c.hold(), patience: &conversation.Patience{Timeout: time.Minute}}.connect(ctx)
 		if err != nil {
 			return nil, nil, err
 		}

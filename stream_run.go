@@ -26,7 +26,7 @@ func (c *Client) startRun(state message.State, own message.Route) (*run, error) 
 	}
 	route := c.route(state)
 	route.Resumed, route.Memory, route.Masthead = own.Resumed, own.Memory, own.Masthead
-	route.KnownOnly, route.KeepsNothing = own.KnownOnly, own.KeepsNothing
+	route.KnownOnly, route.KeepsNothing, route.CountsOnly = own.KnownOnly, own.KeepsNothing, own.CountsOnly
 	inner := message.OpenAt(context.Background(), state, route)
 	release, err := c.adopt(inner)
 	if err != nil {

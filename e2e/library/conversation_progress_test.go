@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternpost"
 	"lanternpost/internal/base/config"
+	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 )
 
@@ -69,4 +72,37 @@ func TestACallEndsWithItsContextOrCloseBesideASuspendedProgram(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASendFetchesNoReplyThatWaits(t *testing.T) {
+	t.Parallel()
+	p, ctx := newPost(t), testkit.Context(t)
+	testkit.Must(0, p.sendFor(p.open(), "", "first"))
+	testkit.Must(p.Reply(ctx, p.id(), make([]byte, lanternpost.MaxMessageSize), ""))
+	listener := &countingListener{Listener: testkit.Must(net.Listen("tcp", testkit.ServerAddress()))}
+	testkit.StartServing(listener, p.Serve)
+	p.cfg.Inbox, p.cfg.Moved = p.Key()+"@"+listener.Addr().String(), true
+	if testkit.Must(0, p.open().Send(ctx, p.onDisk("second", 1), nil)); listener.written.Load() > message.ChunkSize {
+		t.Errorf("the inbox has sent %d bytes", listener.written.Load())
+	}
+}
+
+type countingListener struct {
+	net.Listener
+	written atomic.Int64
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return countedWrites{conn, &l.written}, err
+}
+
+type countedWrites struct {
+	net.Conn
+	written *atomic.Int64
+}
+
+func (c countedWrites) Write(p []byte) (int, error) {
+	c.written.Add(int64(len(p)))
+	return c.Conn.Write(p)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
@@ -205,6 +206,8 @@ func (c *Courier) prepare(ctx context.Context, l SendLine, letters []*Sending, k
 	}
 	if err != nil && c.firstTry {
 		return unsentError{err}
+	} else if errors.Is(err, context.DeadlineExceeded) { // an earlier try may have left
+		return fmt.Errorf("%w: %w", message.ErrUnknown, err)
 	} else if c.firstTry { // any later line cannot know what another run has sent under the same key, so it calls less refused
 		l.Stream().FirstTry()
 	}

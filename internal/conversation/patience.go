@@ -17,10 +17,21 @@ var ErrBusy = errors.New("another command is still using this conversation")
 type Patience struct {
 	Timeout time.Duration
 	moves   atomic.Uint64
+
+	last, carried atomic.Pointer[stillness]
+}
+
+// stillness is how long a wait has gone on since a count of moves.
+type stillness struct {
+	moves uint64
+	time  time.Duration
 }
 
 // Moved reports progress.
 func (p *Patience) Moved() { p.moves.Add(1) }
+
+// KeepCounting follows a wait that is to begin again. Until something moves, later waits count on from where that has got.
+func (p *Patience) KeepCounting() { p.carried.Store(p.last.Load()) }
 
 // onProgress calls tell now and then if the command has moved, until stop returns.
 func (p *Patience) onProgress(tell func()) (stop func()) {
@@ -70,7 +81,12 @@ func (p *Patience) Limit(ctx context.Context, moved func() bool, wait func(conte
 // watch reports whether the timeout passed before ctx ended. It counts its own looks, so a command that was suspended has its time still.
 func (p *Patience) watch(ctx context.Context, moved func() bool) bool {
 	period := p.period()
-	for still, moves := time.Duration(0), p.moves.Load(); still < p.Timeout; {
+	still, moves := time.Duration(0), p.moves.Load()
+	if carried := p.carried.Load(); carried != nil && carried.moves == moves {
+		still = carried.time
+	}
+	defer func() { p.last.Store(&stillness{moves, still}) }()
+	for still < p.Timeout {
 		select {
 		case <-time.After(period):
 		case <-ctx.Done():

@@ -54,3 +54,19 @@ func TestACommandGivesUpOnOneThatIsSuspendedWithItsEnvelopes(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitThatBeginsAgainGetsNoNewTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := &Patience{Timeout: 100 * time.Second}, time.Now()
+		wait := func(ctx context.Context) {
+			_ = p.Limit(ctx, func() bool { return false }, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+		}
+		first, cancel := context.WithTimeout(t.Context(), time.Minute+time.Millisecond)
+		defer cancel()
+		wait(first)
+		p.KeepCounting()
+		if wait(t.Context()); time.Since(began).Truncate(time.Second) != p.Timeout {
+			t.Errorf("it gave up after %v", time.Since(began))
+		}
+	})
+}

@@ -39,6 +39,8 @@ type Route struct {
 	KnownOnly bool
 	// KeepsNothing is for a source that stores no reply. The inbox then counts none as taken, whatever the stream is told.
 	KeepsNothing bool
+	// CountsOnly is for a stream whose Receive is never called. The inbox then sends no reply's body.
+	CountsOnly bool
 
 	onChain func([]*x509.Certificate) // is shown the inbox's succession, under the lock
 }

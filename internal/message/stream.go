@@ -109,7 +109,7 @@ func newStream(ctx context.Context, state State, route Route) *Stream {
 	}
 	s.life, s.endLife = context.WithCancelCause(ctx)
 	s.begin(s.life, s, state, route)
-	s.ahead = s.firstFew
+	s.ahead, s.countsOnly = s.firstFew, route.CountsOnly
 	return s
 }
 

@@ -9,7 +9,8 @@ Status: fixed
 **Cause.** A call asked for the reporters once, as it began, and not at all within a minute of any answer.
 
 **Fix.** A letter [begins to leave](../lasting-names.md#readers) only within a second of an answer of the inbox, and stops after a minute without one, or if a masthead cannot be stored. Under an overdue one it waits until its sender agrees.
+A tester of this fix, a model, found that the new beginning got a new timeout, and that a long reply on a slow line kept every answer away for over a minute, so that a send never ended. The timeout now counts on, and a sending call fetches no reply's body.
 
 **Cost.** Under a masthead, a letter on a warm line waits one more round trip, and an upload asks every 10 to 20 s. A script needs `--accept-overdue` to send under an overdue masthead.
 
-**Test.** `TestALetterThatWasWrittenOfflineDoesNotLeaveForARevokedKey`, `TestALetterStopsLeavingAfterAMinuteWithoutWordOnTheReporters`, `TestNothingLeavesUnderAnOverdueMastheadUntilItsSenderAgrees`, `TestThePageAsksBeforeALetterLeavesUnderAnOverdueMasthead`
+**Test.** `TestAWaitThatBeginsAgainGetsNoNewTimeout`, `TestASendFetchesNoReplyThatWaits`, `TestALetterThatWasWrittenOfflineDoesNotLeaveForARevokedKey`, `TestALetterStopsLeavingAfterAMinuteWithoutWordOnTheReporters`, `TestNothingLeavesUnderAnOverdueMastheadUntilItsSenderAgrees`, `TestThePageAsksBeforeALetterLeavesUnderAnOverdueMasthead`
