@@ -52,8 +52,8 @@ func TestAFileThatAnEarlierFormatArchivedIsNotLost(t *testing.T) {
 	}
 }
 
-// The inbox had forgotten the first 3,000 texts by its upgrade.
-func TestARestoreBeyondWhatWasEverListedTakesAllAfterItsLastMessage(t *testing.T) {
+// The inbox had forgotten the first 3,000 texts by its upgrade. The restored store may be a rival, with later texts under earlier numbers.
+func TestARestoreBeyondWhatWasEverListedLeavesAllUnchecked(t *testing.T) {
 	l, state := NewLedger(), State{Hello: Hello{Saved: Position{Number: 3002}}}
 	state.Marks = SetOf(OldMark)
 	state.recent.base = checkpoint{marks: state.Marks, tally: Tally{LastMessage: 3002}}
@@ -65,8 +65,8 @@ func TestARestoreBeyondWhatWasEverListedTakesAllAfterItsLastMessage(t *testing.T
 		t.Fatal(err)
 	}
 	restored := List{[]Entry{old(1999), old(2000)}, Scope{Tally{LastMessage: 2000}, 1998}}
-	for _, want := range []Runs{{{2001, 2499}, {2501, 3002}}, nil} {
-		if loss, err := l.Lacks(restored, Verdict{}); err != nil || !slices.Equal(loss.Messages, want) || l.Pass(restored, Verdict{}) != nil {
+	for _, want := range []Runs{{{1, 2499}, {2501, 3002}}, nil} {
+		if loss, err := l.Lacks(restored, Verdict{}); err != nil || loss.Messages != nil || !slices.Equal(loss.UncheckedMessages, want) || l.Pass(restored, Verdict{}) != nil {
 			t.Errorf("%v, %v", loss, err)
 		}
 	}
