@@ -22,7 +22,11 @@ func TestAnEnvelopeWhoseReplyIsGoneIsOpenedOrRemoved(t *testing.T) {
 		for _, c := range []struct{ isWhole, isOpened bool }{{true, true}, {true, false}, {false, false}} {
 			isWhole := c.isWhole
 			a, told := answer(newSealedPost(t)), make(chan string, 100)
-			a.cfg.OnNotice = func(words string) { told <- words }
+			a.cfg.OnNotice = func(words string) {
+				if !strings.Contains(words, "the inbox went back") {
+					told <- words
+				}
+			}
 			restore := a.snapshot()
 			a.postFileAsBob("form")
 			err := a.open().Receive(testkit.Context(t), a.into, func(r lanternpost.Received) error {
