@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -188,6 +189,18 @@ func TestATakeWinsOverOneThatItsWriterCannotRead(t *testing.T) {
 		expectError(t, a.Assign(n.ctx, s.id, uint64(len(owners)), ""), reporter.ErrOvertaken)
 		testkit.Must(0, a.Assign(n.ctx, s.id, uint64(len(owners))+1, "alice"))
 		expectOwner(t, "alice", a, b, c)
+	}
+}
+
+func TestOpeningASourceShowsWhoHasItNow(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, s := n.seat(alice, false), n.seat(bob, false), n.newSource().send("", "a tip")
+	a.list()
+	testkit.Must(0, b.Assign(n.ctx, s.id, 0, "bob"))
+	view := testkit.Must((&Server{desk: a.Desk}).getThread(httptest.NewRequest(http.MethodGet, "/", nil), s.id)).(thread)
+	if row := a.search("").Rows[0]; view.Owner != "bob" || row.Owner != "bob" {
+		t.Errorf("the source says %q, and its row %q", view.Owner, row.Owner)
 	}
 }
 

@@ -150,8 +150,8 @@ type thread struct {
 }
 
 func (s *Server) getThread(r *http.Request, id inbox.StreamID) (any, error) {
-	t, left := s.desk.Thread(id), s.outbox.get(id)
-	history := t.History(r.Context())
+	left := s.outbox.get(id)
+	t, history := s.desk.Open(r.Context(), id)
 	view := thread{Name: reporter.NameOf(id), Mark: history.Mark(), Extent: history.Extent(), Withheld: t.Withheld()}
 	if history.Unread != nil && len(history.Entries) == 0 {
 		return nil, history.Unread

@@ -72,8 +72,8 @@ func newBoard(notes []Note) *board {
 	return b
 }
 
-// readNewNotes is ReadNotes, but costs only one small call while nobody has written any.
-func (d *Desk) readNewNotes(ctx context.Context) error {
+// hasNewNotes costs only one small call while nobody has written any.
+func (d *Desk) hasNewNotes(ctx context.Context) (bool, error) {
 	d.mu.Lock()
 	var read uint64 // all the notes up to this number
 	stream, notes := d.index.Sources[inbox.NotesStream], d.index.Notes
@@ -83,12 +83,41 @@ func (d *Desk) readNewNotes(ctx context.Context) error {
 		}
 	}
 	d.mu.Unlock()
-	if read > 0 || len(notes) == 0 {
-		if later, err := repliesAfter(ctx, d.Remote, inbox.NotesStream, read); len(later) == 0 && (err == nil || errors.Is(err, inbox.ErrNotFound)) {
-			return nil
-		}
+	later, err := repliesAfter(ctx, d.Remote, inbox.NotesStream, read)
+	if errors.Is(err, inbox.ErrNotFound) || isDamage(err) {
+		err = nil
+	}
+	return len(later) > 0 || read == 0 && len(notes) > 0, err
+}
+
+func (d *Desk) readNewNotes(ctx context.Context) error {
+	if has, err := d.hasNewNotes(ctx); !has || err != nil {
+		return err
 	}
 	return d.ReadNotes(ctx)
+}
+
+// notesPatience keeps another shard's trouble from hiding a source.
+const notesPatience = 2 * time.Second
+
+// Open returns a stream with the latest notes, if those come soon, and all that can be read of it. The index then agrees on who has it.
+func (d *Desk) Open(ctx context.Context, id inbox.StreamID) (*Thread, History) {
+	soon, cancel := context.WithTimeout(ctx, notesPatience)
+	defer cancel()
+	_ = d.readNewNotes(soon) // a look tells of any failure
+	t := d.Thread(id)
+	history := t.History(ctx)
+	_, owner := t.Turn()
+	d.changeIf(func() bool {
+		known := d.index.Sources[id]
+		if known == nil || !known.Stale || known.TakenBy == owner || history.Unread != nil || !slices.EqualFunc(t.notes, d.board.about[id], isSameNote) {
+			return false
+		}
+		taken := *known
+		taken.TakenBy, d.index.Sources[id] = owner, &taken
+		return true
+	})
+	return t, history
 }
 
 // ReadNotes fetches the colleagues' notes, and opens the new ones.

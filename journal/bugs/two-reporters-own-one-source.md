@@ -15,3 +15,5 @@ Status: fixed
 **Tests.** `TestATakeWinsOverOneThatItsWriterCannotRead`, `TestOnlyTheWinnerOfTwoTakesIsShown` and `TestTakingNeedsOneClickAndTakingOverAWord`.
 
 **Found by the tester of that fix,** a model. A Take that no colleague could open outlasted the deletion of all the tips. It now goes with its writer's tips (`TestATakeThatNoColleagueCanReadGoesWithItsTips`).
+
+An opened source also showed its owner as of the last look, which could fall between the two notes of a hand-over. Opening now asks for new notes first, at the cost of one small call (`TestOpeningASourceShowsWhoHasItNow`).
