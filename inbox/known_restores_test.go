@@ -3,6 +3,7 @@
 package inbox
 
 import (
+	"bytes"
 	"testing"
 )
 
@@ -27,5 +28,19 @@ func TestKnownBugOldCopyUntold(t *testing.T) {
 	r.restore()
 	if _, loss := r.comeBack(old); loss == (lossTold{}) {
 		t.Error("a saved message is gone, and the copy that remains is told nothing")
+	}
+}
+
+func TestKnownBugEarlyBackupSplitsTheInbox(t *testing.T) {
+	m := newMovingInbox(t, InitOptions{})
+	early, dir := m.backUpAndStop(), t.TempDir()
+	check(Grow(m.ctx, m.config.Dir, peerAddresses(3)))
+	m.runAll()
+	check(Restore(m.ctx, Config{Dir: dir, Alone: true}, bytes.NewReader(early)))
+	second := &peerRig{rig: &rig{t: t, ctx: m.ctx, config: settingsIn(dir), identity: m.identity}}
+	second.run()
+	check(second.resumeAs(WentBackSendReplies))
+	if second.send(second.source(), "tip") == nil && len(m.all()) == 0 {
+		t.Error("a source has a receipt for a message that the grown inbox lacks")
 	}
 }

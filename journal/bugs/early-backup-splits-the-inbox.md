@@ -1,8 +1,10 @@
 # A backup from before growing makes lone inboxes
 
-Status: fixed
+Status: partly fixed
 
-**Closed** by [holds](../holds.md). In a folder without settings, `restore` needs `--alone` or `--peers`, so a backup never decides the peers (`TestABackupNeverDecidesThePeers`). The peers' notice stays, against a stale script. The rest of this page is from before.
+**Narrowed** by [holds](../holds.md). In a folder without settings, `restore` needs `--alone` or `--peers`, so a backup never decides the peers (`TestABackupNeverDecidesThePeers`). The peers' notice stays, against a stale script. 
+A machine also notes in its user's settings that its folder has peers, so it refuses `--alone` with a lone inbox's backup even after that whole folder is lost (`TestAMachineThatHasLostItsFolderRemembersThatItHadPeers`). If such a machine has served alone and then rejoins the replicas, [its count of syncs](../whose-store.md) holds them.
+Having the lone inbox call the published address was thought through, and not built. Only sources that know a peer's place come to it, and at that place a peer already tells it. A cut that stops the peer's call stops its own too.
 
 **Found by** the tester of backups, moves and upgrades, a model. Two machines of a grown inbox lost their folders, and restored the backup from before growing. Each ran as a lone inbox under the one key.
 
@@ -28,3 +30,5 @@ All that either side can show there is in the early backup. So whoever had that 
 **Test.** `TestARestoreByHandAsksBeforeItTakesTheBackupsSettings`, `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 
 **Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later.
+
+**What a user can still meet.** On a new machine, a backup from before `inbox grow` that is restored with `--alone` and resumed serves as a second inbox while no peer reaches it. Make a new backup after growing.
