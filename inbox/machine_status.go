@@ -61,7 +61,11 @@ func (all *Replication) describePlan(m plan.Map, view plan.View) []MachineStatus
 		}
 	}
 	all.Notices = append(all.Notices, zoneNotices(m, view, machines)...)
-	all.Settled = len(moves) == 0 && len(all.Problems) == 0 && next.Version == m.Version &&
+	unlinked := len(moves) == 0 && m.AwaitsLinks(view)
+	if unlinked {
+		all.Notices = append(all.Notices, "a move waits until its new machine reaches the shard's other two: if that lasts, check the network between the machines")
+	}
+	all.Settled = len(moves) == 0 && !unlinked && len(all.Problems) == 0 && next.Version == m.Version &&
 		!slices.ContainsFunc(m.Machines, func(c plan.Machine) bool { return c.State == plan.Joining || c.State == plan.Leaving })
 	return machines
 }

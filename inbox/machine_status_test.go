@@ -94,3 +94,19 @@ func TestAMachineThatReportsItselfStarvedIsRelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInboxIsNotSettledWhileANewMachineLacksALink(t *testing.T) {
+	t.Parallel()
+	m := must(must(Config{Dir: ".", Peers: strings.Fields("a b c"), Shards: 4}.complete()).firstMap().Add("d:7402", ""))
+	view, all := plan.View{Reports: map[int]plan.Report{0: {}, 1: {}, 2: {}, 3: {Unheard: []time.Duration{0, 1, 1}}}, HealAfter: defaultHealAfter}, Replication{}
+	for _, seats := range m.Seats {
+		view.Shards = append(view.Shards, plan.Shard{Seats: seats, Current: [3]bool{true, true, true}})
+	}
+	if next, _ := plan.Next(m, view); next.Version != m.Version {
+		t.Error("it has joined before it can take a copy")
+	}
+	m.Machines[3].State = plan.Active
+	if all.describePlan(m, view); all.Settled || all.Moves != nil || !strings.Contains(fmt.Sprint(all.Notices), "a move waits") {
+		t.Errorf("got %+v", all)
+	}
+}

@@ -22,7 +22,7 @@ A `foreign` replica, or one with commits that its peers lack, keeps its seat, si
 
 - **It fits.** Each machine reports its replicas' sizes together with its disk's, so the planner can count what is still owed to copies that have begun. Read apart, a copy that had just ended would count nowhere for a second.
 - **The disk works.** The machine writes and syncs a small file just before a move. A probe every few seconds would cost an idle inbox syncs for nothing, and be older when it matters.
-- **The shard's folder is free,** and the machine has links to both replicas that stay.
+- **The shard's folder is free,** and the machine has links to both replicas that stay. At first `status` said "moves none" in the moment before a new machine had those links. Such a move now counts as waiting, and a machine stays `joining` for up to 5 s until it has its links.
 - **It has not just failed.** A machine that has lost a seat while it was reachable gets no copy for balance for twice `heal_after`, and then for twice as long each time, up to a day. That bounds the harm of causes that nothing above shows.
 
 ## Healing without the first shard

@@ -67,6 +67,7 @@ type planner struct {
 	mostSeats int // see reliefFactor
 
 	zoned, paused, draining, unknown bool
+	asIfLinked                       bool // see AwaitsLinks
 }
 
 type load struct {
@@ -116,7 +117,7 @@ func (p *planner) advanceStates() {
 	for number := range p.Machines {
 		wished := slices.ContainsFunc(p.wished, func(s Seats) bool { return slices.Contains(s[:], number) })
 		switch state := &p.Machines[number].State; {
-		case *state == Joining && p.view.hears(number):
+		case *state == Joining && p.view.hears(number) && !p.view.isLinking(number):
 			*state = Active
 		case *state == Leaving && whole && !wished && p.loads[number].seats == 0:
 			*state = Removed
@@ -210,7 +211,7 @@ func (p *planner) canStart(shard, to int, stayers []int) bool {
 	isCutOff := func(stayer int) bool {
 		return stayer < len(report.Unheard) && report.Unheard[stayer] > 0 && p.view.hears(stayer)
 	}
-	if !answered || report.Full || slices.ContainsFunc(stayers, isCutOff) {
+	if !answered || report.Full || !p.asIfLinked && slices.ContainsFunc(stayers, isCutOff) {
 		return false
 	}
 	target, limited := p.view.Targets[to]
@@ -253,6 +254,15 @@ func (m Map) HasSpareFor(number int, v View) bool {
 		}
 	}
 	return false
+}
+
+// AwaitsLinks reports whether a move would be due if all the machines that answer had links to each other. One that has just started soon has.
+func (m Map) AwaitsLinks(v View) bool {
+	p := newPlanner(m, v)
+	p.asIfLinked = true
+	p.advanceStates()
+	_, found := p.best()
+	return found
 }
 
 // Crowded counts the shards that have two copies in one zone, where there should be none.

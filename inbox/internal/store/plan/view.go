@@ -83,5 +83,18 @@ func (v View) hears(number int) bool {
 	return answered
 }
 
+// linkingTime is longer than a machine that has just started takes to meet the others.
+const linkingTime = 5 * time.Second
+
+// isLinking keeps a machine joining until its first move can be wished too, so that no status finds the inbox at rest in between.
+func (v View) isLinking(number int) bool {
+	for other, unheard := range v.Reports[number].Unheard {
+		if 0 < unheard && unheard < linkingTime && v.hears(other) {
+			return true
+		}
+	}
+	return false
+}
+
 // IsGone reports whether a machine has been silent for so long that its seats move.
 func (v View) IsGone(number int) bool { return !v.hears(number) && v.Silence(number) >= v.HealAfter }
