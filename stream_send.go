@@ -76,8 +76,31 @@ func (s *Stream) hasTried(key string, body []byte) bool {
 	name := s.latest().inner.State().Secret.NameOf(key, body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, tried := s.named[name]
-	return tried
+	return key != "" && s.named.has(name)
+}
+
+const maxTriedNames = 1 << 16
+
+// triedNames has the keyed messages that are saved, or may be. Once they are too many, any may be.
+type triedNames struct {
+	names   map[message.Salt]struct{}
+	tooMany bool
+}
+
+func (t *triedNames) has(name message.Salt) bool {
+	_, has := t.names[name]
+	return has || t.tooMany
+}
+
+func (t *triedNames) add(name message.Salt) {
+	switch {
+	case t.tooMany || len(t.names) == maxTriedNames:
+		t.names, t.tooMany = nil, true
+	case t.names == nil:
+		t.names = map[message.Salt]struct{}{name: {}}
+	default:
+		t.names[name] = struct{}{}
+	}
 }
 
 // withOutcome adds ErrRefused or ErrUnknown to an error that has neither.
@@ -93,8 +116,8 @@ func (s *Stream) add(inner *message.Delivery) *Delivery {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if name := inner.Name(); name != (message.Salt{}) {
-		_, delivery.repeats = s.named[name]
-		s.named[name] = struct{}{}
+		delivery.repeats = s.named.has(name)
+		s.named.add(name)
 	}
 	if s.pending = append(s.pending, delivery); len(s.pending) == 1 {
 		replaceUpdate(s.added, struct{}{})
@@ -133,7 +156,7 @@ func (s *Stream) failPending(cause error) {
 	for _, delivery := range s.pending {
 		if delivery.outcome = withOutcome(ErrUnknown, cause); delivery.inner.Refused() && !delivery.repeats {
 			delivery.outcome = withOutcome(ErrRefused, cause)
-			delete(s.named, delivery.inner.Name())
+			delete(s.named.names, delivery.inner.Name())
 		}
 		if s.unsaved == nil {
 			s.unsaved = &failure{cause, delivery.outcome}

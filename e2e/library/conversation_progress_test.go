@@ -56,6 +56,7 @@ func TestACallEndsWithItsContextOrCloseBesideASuspendedProgram(t *testing.T) {
 			ended := make(chan error)
 			go func() { ended <- talk.Send(ctx, letter("", "second"), nil) }()
 			testkit.Eventually(t, "it has its receipt to store", func() bool { return len(p.names()) == 2 })
+			time.Sleep(time.Second) // for the receipt's way back
 			if way == "Close" {
 				testkit.Must(0, talk.Close())
 			} else {

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The store withholds any outcome that disowns what an earlier attempt has saved, so the source asks again. A `Stream` remembers the names of its keyed messages, and gives their repeats `ErrUnknown`.
 
-**Cost.** One more connection in that race, and 16 bytes in a map for each keyed message of a `Stream`.
+**Cost.** One more connection in that race, and 16 bytes in a map for each keyed message of a `Stream`. After 65,536 it drops the map, and every keyed message that fails gets `ErrUnknown`.
 
-**Test.** `TestABanBetweenTwoAttemptsRefusesNothingThatTheFirstHasSaved`, `TestAFullDiskRefusesNothingThatAnEarlierCallMayHaveSaved`, `TestAKeyedMessageThatThisStreamHasSavedIsNeverCalledRefused`
+**Test.** `TestABanBetweenTwoAttemptsRefusesNothingThatTheFirstHasSaved`, `TestAFullDiskRefusesNothingThatAnEarlierCallMayHaveSaved`, `TestAKeyedMessageThatThisStreamHasSavedIsNeverCalledRefused`, `TestAStreamKeepsFewNamesAndCallsNoneOfTheOthersNew`
