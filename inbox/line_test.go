@@ -171,9 +171,11 @@ func TestAReceiptPassesRepliesThatWaitForMemory(t *testing.T) {
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
 	source := r.source()
 	check(r.send(source, "first"))
-	release := exhaust(t, r.transit.chatOut)
+	first, release := r.session(source), exhaust(t, r.transit.chatOut)
 	must(r.Reply(r.ctx, source.State().ID(), []byte("answer"), ""))
-	check(r.send(source, "second"))
+	if check(r.send(source, "second")); r.session(source) != first {
+		t.Error("the receipt took another connection")
+	}
 	if release(); string(must(source.Receive(r.ctx)).Body) != "answer" {
 		t.Error("the reply has changed")
 	}
