@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -113,6 +114,24 @@ func TestTinyMessagesAndRepliesHaveAWeight(t *testing.T) {
 		})
 		if db.refused.Load() > 0 {
 			t.Errorf("%d commits were too large", db.refused.Load())
+		}
+	})
+}
+
+func TestAHelloPassesABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 4 * groupBytes / bulkSize
+		db := newNarrow(1 << 20)
+		p := startInBubble(t, db)
+		db.inOneGroup(p, backlog+1, func(i int) {
+			batch := newSource(i).batch(make([]byte, bulkSize))
+			if i == backlog {
+				batch.First, batch.Messages = true, chained(batch.After, []byte("hello"))
+			}
+			testkit.Must(p.Append(t.Context(), batch))
+		})
+		if ahead := slices.IndexFunc(p.entries(), func(e Entry) bool { return string(e.Body) == "hello" }); ahead < 0 || ahead > backlog/2 {
+			t.Errorf("%d of %d went first", ahead, backlog)
 		}
 	})
 }
