@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternpost/internal/authority/weights"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory/consensus"
 )
@@ -86,6 +87,15 @@ func (g *registry) onlyByDetour(id keys.ID, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.relays[id] != nil && g.detoured(g.relays[id], now)
+}
+
+func (g *registry) noteDetours(reports []weights.Report, now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := range reports {
+		held := g.relays[reports[i].ID]
+		reports[i].Detoured = held != nil && g.detoured(held, now)
+	}
 }
 
 // trusted reports whether a relay is a witness. A network that names none trusts all its hosts.

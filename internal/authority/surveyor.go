@@ -82,6 +82,7 @@ func (s *surveyor) reports() (reports []weights.Report) {
 			}
 		}
 	})
+	s.registry.noteDetours(reports, time.Now())
 	if s.amend != nil {
 		s.amend(reports)
 	}

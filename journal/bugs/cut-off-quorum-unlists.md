@@ -44,7 +44,7 @@ The plan was to freeze the weight of each such relay. The simulator refuted that
 So the second is the rule. It gives a cheat nothing new, since one could always answer handshakes and ignore drills.
 
 **The third fix's cost.** If most relays really die, clients draw past them until the operators act. `authority status` says so.
-A relay that is no witness, beyond a small cut, falls to the least capacity after five drills. If it is an entry, it also fails its service probes, and its users leave it for good, where unlisting had only sent them to stand-ins.
+A relay that is no witness, beyond a small cut, falls to the least capacity after five drills. If it is an entry, it also fails its service probes. Its users then left it for good, which is [a bug of its own](cut-off-entry-loses-its-users.md).
 A newcomer's weight can still grow towards what it had proved before the cut, since stopping that needs new rules for weights.
 
 **The two histories.** In one, relays with at most half of the capacity have died. In the other they run beyond a cut that nothing crosses.

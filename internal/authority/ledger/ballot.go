@@ -20,7 +20,8 @@ const (
 
 	ballotPurpose = "lanternpost ballot 1"
 
-	flagDeadAddr6 = 1
+	// A reader passes over the flags of a report that it does not know.
+	flagDeadAddr6, flagDetoured = 1, 2
 
 	// MaxBallotBytes bounds a signed ballot.
 	MaxBallotBytes = 4608 << 10
@@ -79,8 +80,12 @@ func (s *State) Vote(author *keys.Identity, v Vote) []byte {
 		dead[id] = flagDeadAddr6
 	}
 	for _, report := range v.Reports {
+		flags := dead[report.ID]
+		if report.Detoured {
+			flags |= flagDetoured
+		}
 		b.AddBytes(report.ID[:])
-		b.AddUint8(dead[report.ID])
+		b.AddUint8(flags)
 		b.AddUint32(report.CapacityKbit)
 		b.AddUint32(report.EarnedKbit)
 		b.AddUint16(report.Served)
@@ -207,6 +212,7 @@ func decodeVote(s cryptobyte.String) (v Vote, terms []byte, err error) {
 			!s.ReadUint16(&r.Served) || !s.ReadUint64(&r.ServedEpoch) || len(v.Reports) == consensus.MaxRelays {
 			return v, nil, errMalformed
 		}
+		r.Detoured = flags&flagDetoured != 0
 		v.Reports = append(v.Reports, r)
 		if flags&flagDeadAddr6 != 0 {
 			v.DeadAddr6 = append(v.DeadAddr6, r.ID)

@@ -56,6 +56,7 @@ type Report struct {
 	EarnedKbit   uint32 // what the next drill may ask of it; 0 if no drill has shown that
 	ProvedKbit   uint32 // in the last drill: 1 if it took no part, and 0 if that drill says nothing of it
 	ProvedEpoch  uint64 // of that drill, which is the same in all of a vote's reports
+	Detoured     bool   // it answers this authority only through other relays
 }
 
 // Input is what the authorities agreed on for one epoch. Order does not matter.

@@ -1,10 +1,10 @@
 package consensus
 
 // These tag the fields that the authorities add to a relay's line.
-const tagWitness, tagShed, tagRoom = 2, 3, 4
+const tagWitness, tagShed, tagRoom, tagUnmeasured = 2, 3, 4, 5
 
 // IsMark reports whether a tag is for the authorities' own word on a relay. Such a field is never copied from a descriptor.
-func IsMark(tag uint8) bool { return tag == tagWitness || tag == tagShed || tag == tagRoom }
+func IsMark(tag uint8) bool { return tagWitness <= tag && tag <= tagUnmeasured }
 
 // MarkWitness says in the relay's line that the charter names it as a witness.
 func (r *Relay) MarkWitness() { r.Additions = r.Additions.With(tagWitness, "") }
@@ -30,6 +30,15 @@ func (r *Relay) MarkRoom(percent uint8) {
 
 // Room returns that percentage, or 0.
 func (r *Relay) Room() (percent uint8) { return r.percentMark(tagRoom) }
+
+// MarkUnmeasured says in an entry's line that its capacity may be far too low, since the authorities have lately been unable to call it.
+func (r *Relay) MarkUnmeasured() { r.Additions = r.Additions.With(tagUnmeasured, "") }
+
+// IsUnmeasured reports whether the line has that mark.
+func (r *Relay) IsUnmeasured() bool {
+	_, marked := r.mark(tagUnmeasured)
+	return marked
+}
 
 func (r *Relay) percentMark(tag uint8) uint8 {
 	if value, _ := r.mark(tag); value != "" {

@@ -28,6 +28,7 @@ func Relieves(second *consensus.Relay) bool {
 }
 
 // Leaves reports whether a client gives an entry up for good. That can wait where sparing sheds the load.
-func Leaves(doc *consensus.Document, floorKbit, capacityKbit uint32) bool {
-	return capacityKbit < floorKbit/2 || capacityKbit < floorKbit && !doc.Pools().WitnessEnters
+func Leaves(doc *consensus.Document, floorKbit uint32, entry *consensus.Relay) bool {
+	shrunk := entry.CapacityKbit < floorKbit/2 || entry.CapacityKbit < floorKbit && !doc.Pools().WitnessEnters
+	return shrunk && !entry.IsUnmeasured()
 }
