@@ -60,7 +60,7 @@ func (a *authority) checkNewest() error {
 func (a *authority) checkHistory() error {
 	state := a.agreed.value()
 	// A relay's header is witnessed before the relay counts as tried, so this comes before checkNewest.
-	allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch, a.notes.found)
+	allTried, most := a.registry.vouchers(state.Latest(), state.Weights.Epoch, state.Skipped(), a.notes.found)
 	if err := cmp.Or(a.checkNewest(), a.checkFounder()); err != nil {
 		return err
 	}

@@ -71,8 +71,8 @@ func TestRelaysThatShowAnUnknownHistoryVouchForNothing(t *testing.T) {
 	g, relay, _ := registeredRelay()
 	g.setShown(relay.ID, shown{9, true})
 	g.checked(relay.Candidate(), answered, time.Now())
-	_, behind := g.vouchers(nil, 8, false)
-	if _, caughtUp := g.vouchers(nil, 9, false); behind || !caughtUp {
+	_, behind := g.vouchers(nil, 8, 0, false)
+	if _, caughtUp := g.vouchers(nil, 9, 0, false); behind || !caughtUp {
 		t.Errorf("it vouches for an older disk: %v; for one that has caught up: %v", behind, caughtUp)
 	}
 }
@@ -83,7 +83,7 @@ func TestOnlyRelaysThatFollowedTheConsensusVouchForADisk(t *testing.T) {
 		g.setShown(relay.ID, shown{epoch: epoch})
 		g.checked(relay.Candidate(), answered, time.Now())
 		doc := &consensus.Document{Epoch: 100, Length: time.Hour, Relays: []consensus.Relay{{ID: relay.ID, CapacityKbit: 1000}}}
-		if _, most := g.vouchers(doc, doc.Epoch, true); most != vouches {
+		if _, most := g.vouchers(doc, doc.Epoch, 0, true); most != vouches {
 			t.Errorf("a relay at epoch %d vouches for epoch 100: %v", epoch, most)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"lanternpost/internal/testkit"
 )
 
+func TestKnownBugSecondHistoryFromFreshSnapshots(t *testing.T) { allGoBackAfter(t, 0) }
+
 // Every machine, with the relays', goes back to a snapshot from before the founding, within three days of init.
 func TestKnownBugSecondHistory(t *testing.T) {
 	n, notes := newNetwork(t, 4), map[string][]byte{}

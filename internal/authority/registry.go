@@ -347,15 +347,15 @@ func (g *registry) reachable() (relays []weights.Candidate) {
 }
 
 // vouchers returns what the relays that doc lists have said since the start: whether all have been tried, and
-// whether most of their capacity has shown epoch or one just before it, and nothing later. If doc is nil or lists none, those that call in stand for them.
+// whether most of their capacity has shown epoch or one just before it, skipped numbers aside, and nothing later. If doc is nil or lists none, those that call in stand for them.
 // A relay that remembers nothing vouches only for a founding or, if the disk is noted, for the first epochs, which it may not have fetched yet.
-func (g *registry) vouchers(doc *consensus.Document, epoch uint64, noted bool) (allTried, most bool) {
+func (g *registry) vouchers(doc *consensus.Document, epoch, skipped uint64, noted bool) (allTried, most bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var vouched, all uint64
 	oldest := min(uint64(count(!noted)), epoch)
 	if doc != nil {
-		oldest = max(oldest, epoch-min(epoch, lagEpochs+uint64(lagTime/doc.Length)))
+		oldest = max(oldest, epoch-min(epoch, skipped+lagEpochs+uint64(lagTime/doc.Length)))
 	}
 	weigh := func(held *registered, capacity uint64) {
 		if all += capacity; held != nil && held.answered && held.shown.epoch >= oldest && (!held.shown.lacked || held.shown.epoch <= epoch) {

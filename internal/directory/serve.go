@@ -102,7 +102,8 @@ func (t *Tracker) Routes(mux *http.ServeMux, authority *keys.Identity) {
 	mux.HandleFunc("GET /v1/update", func(w http.ResponseWriter, r *http.Request) {
 		have, _ := strconv.ParseUint(r.FormValue("have"), 10, 64)
 		hold, _ := strconv.ParseUint(r.FormValue("hold_ms"), 10, 32)
-		writeBody(w, t.answer(r.Context(), have, time.Duration(hold)*time.Millisecond, false))
+		items := t.awaitNewer(r.Context(), have, time.Duration(hold)*time.Millisecond).since(have)
+		writeBody(w, encodeUpdate(t.Now(), items))
 	})
 	mux.HandleFunc("GET /v1/stems", func(w http.ResponseWriter, r *http.Request) {
 		var names stemRequest

@@ -222,7 +222,7 @@ func (t *Tracker) Admit(epoch uint64) (header []byte, ok bool) {
 		ok = v.next == nil || !now.Add(grace).Before(v.next.Document.Start)
 	case epoch == doc.Epoch:
 		ok = !expired(doc, now)
-	case epoch == doc.Epoch-1:
+	case epoch == doc.Epoch-1, v.holding(epoch) != nil && v.holding(epoch).Document.Hash() == doc.Parent:
 		ok = now.Before(doc.Start.Add(grace))
 	}
 	if ok {

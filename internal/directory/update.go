@@ -123,15 +123,18 @@ func (v *view) since(have uint64) [][]byte {
 	if missing := newest - have; have > 0 && missing <= uint64(len(v.differences)) {
 		return v.differences[len(v.differences)-int(missing):]
 	}
-	items := [][]byte{v.current.whole()}
+	var items [][]byte
+	if have != v.current.epoch() { // which it is if the next number skips
+		items = append(items, v.current.whole())
+	}
 	if v.next != nil {
 		items = append(items, v.differences[len(v.differences)-1])
 	}
 	return items
 }
 
-// answer waits up to hold for something newer than have.
-func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration, takesLeap bool) net.Buffers {
+// awaitNewer waits up to hold for something newer than have.
+func (t *Tracker) awaitNewer(ctx context.Context, have uint64, hold time.Duration) *view {
 	if v := t.view.Load(); v.newestEpoch() <= have && hold > 0 {
 		select {
 		case <-v.grown:
@@ -139,10 +142,16 @@ func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration, t
 		case <-ctx.Done():
 		}
 	}
+	return t.view.Load()
+}
+
+// answer is the update for a client.
+func (t *Tracker) answer(ctx context.Context, have uint64, hold time.Duration, takesLeap bool) net.Buffers {
+	v := t.awaitNewer(ctx, have, hold).forClients()
 	if takesLeap {
-		return encodeUpdate(t.Now(), t.view.Load().leapSince(have))
+		return encodeUpdate(t.Now(), v.leapSince(have))
 	}
-	return encodeUpdate(t.Now(), t.view.Load().since(have))
+	return encodeUpdate(t.Now(), v.since(have))
 }
 
 // apply keeps the items up to the first bad one.

@@ -74,6 +74,16 @@ func (v *view) holding(epoch uint64) *edition {
 	return nil
 }
 
+// forClients leaves out a next edition whose number skips. An earlier release's client would refuse it until it starts, and shun its sender.
+func (v *view) forClients() *view {
+	if v.next == nil || v.next.epoch() == v.current.epoch()+1 {
+		return v
+	}
+	shown := *v
+	shown.next, shown.differences = nil, nil
+	return &shown
+}
+
 // Offer hands the tracker a consensus whose header the caller knows to be genuine.
 // Unless the tracker holds its parent, it is in force at once.
 func (t *Tracker) Offer(s Signed) error { return t.add(s, nil, offered) }
@@ -108,7 +118,7 @@ func (t *Tracker) add(s Signed, difference []byte, from origin) error {
 	}
 
 	v, added := *old, newEdition(s)
-	if parent := old.newest().document(); parent != nil && parent.Epoch+1 == doc.Epoch {
+	if parent := old.newest().document(); parent != nil && (parent.Epoch+1 == doc.Epoch || parent.Hash() == doc.Parent) {
 		if err := consensus.CheckSuccessor(parent, doc); err != nil {
 			return err
 		}
@@ -116,6 +126,9 @@ func (t *Tracker) add(s Signed, difference []byte, from origin) error {
 			difference = consensus.Diff(parent, doc)
 		}
 		kept := v.differences[max(0, len(v.differences)+1-keptDifferences):]
+		if doc.Epoch > parent.Epoch+1 { // they are found by counting back
+			kept = nil
+		}
 		v.differences = append(slices.Clone(kept), item{added.header, true, difference}.encode())
 		if v.next != nil { // it has started, or the authorities would not have gone on
 			v.previous, v.current = v.current, v.next

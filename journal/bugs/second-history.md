@@ -1,6 +1,6 @@
 # Authorities that all lose their disks can sign a second history
 
-Status: open, only for what no program can tell
+Status: partly fixed
 
 **Found by** the model that listed the known bugs, in the threat model.
 
@@ -36,9 +36,40 @@ Letting a note that matches the disk vouch for it looked free, but a key that ha
 That would include a restart just after the founding, before the relays have fetched one. So in those first epochs, relays that remember nothing do vouch for an authority that has its notes.
 
 **The two histories.** In one, the power fails everywhere just after snapshots of the authorities' and the relays' whole machines, and the network must come back by itself.
-In the other, more epochs are signed, and then all those machines go back to the snapshots. Every byte is the same, and memory is empty. Only the clock differs, as it does after any outage.
-Snapshots from before the founding count for three days. `TestKnownBugSecondHistory` shows it with those.
+In the other, more epochs are signed, and then all those machines go back to the snapshots. Every byte is the same, and memory is empty.
+We had called that impossible to mend. The model that listed the known bugs saw that the clock differs, and that the authorities need not know which history they are in.
 
-**The two histories, checked** by the tester of the operator's side, a model. It holds: a client may have a later consensus, but none need connect before the authorities must sign, and the first history's network would never come back if they waited for one.
+**Third fix.** After a gap of a whole epoch and at least five minutes, the next document leaves out two numbers for each epoch since its parent began. No forgotten history can have reached that number.
+One for each epoch was not enough, since a second return to the same snapshot then met the first's numbers.
 
-**What a user can still meet.** If the machines of the authorities and of the relays that they hear all go back to snapshots, the authorities sign a second history. Back up only the key.
+The first plan changed only the authorities, since released readers take a higher number as if they had missed some epochs. That made every ordinary outage of the authorities worse.
+A relay put the document into force without warning or grace, and refused clients whose entries had not fetched it. After an outage, relays' fetches are up to 11 minutes apart.
+We played this on the seventh release's trackers in virtual time, with 40 relays, 100 clients, hourly epochs and four hours without a quorum. Each run had 4,000 builds in the next 20 minutes.
+
+| The next document | Builds that waited over 10 s, in three runs | Longest wait |
+| --- | --- | --- |
+| has the next number | 0, 0, 0 | 10 ms |
+| skips, and is announced as usual | 149, 116, 118 | 7 minutes, and a new relay waits as long |
+| skips, and starts at once | 108, 92, 92 | 5 minutes |
+| skips, and relays take it as its parent's child | 1, 4, 1 | 62 s |
+| the same, and entries keep it from clients until it starts | 0, 0, 0 | 10 ms |
+
+So the last is the rule, and skipping is a feature that waits until relays with 80% of the weight have it. Upgraded readers check the growth limit across the skip.
+The first runs showed no waits at all, because their clients had no entries in their network files and asked the authorities.
+
+On real processes, four authorities of the seventh release were upgraded one at a time, beside nine relays. Five minutes after a snapshot, all their folders went back and their notes were deleted.
+With released relays the feature stayed off, and the authorities signed epochs 10 to 14 again. With upgraded relays, the first history ended at epoch 63, the second went from 10 to past 110, and no number was signed twice.
+Three relays that went back to the seventh release followed it too, and clients of both releases had their messages saved within 0.5 s.
+
+**Its tests.** `TestMachinesThatAllGoBackAfterALongGapSignNoNumberTwice`, `TestHistoriesFromOneSnapshotShareNoNumber`, `TestAnEpochWhoseNumberSkipsStartsLikeAnyOther` and `TestADrawOfTheSeedBeginsAgainAfterASkip` each fail without their part of the fix.
+
+**Its cost.** Every long outage now skips numbers, so a script cannot count on finding the epoch before. The network page and the archive lose that many epochs of their history.
+Clients fetch that document when it starts, and not ahead. Relays that are not upgraded refuse the old epoch at once, and released readers do not check the growth limit across the skip.
+A draw of the seed of stand-ins begins again. An entry that misses the skipping document seems to have been away for twice the gap, so after an outage of 12 hours the authorities may misjudge where its clients are.
+
+**What a user can still meet.** This stays by choice. To hold the authorities after every power cut would end it, but would need their operators each time. So back up only the key.
+
+- The chain still forks. Weights, members and destinations go back to the snapshot's, and a weight may be over 1.25 times that of the forgotten history.
+- Numbers repeat if the machines go back within two epochs or about five minutes of the snapshot, or within three epochs of a skip. `TestKnownBugSecondHistoryFromFreshSnapshots` shows the first. To skip at every late epoch would narrow that, but would make skips common.
+- They repeat after snapshots from before the founding, which count for three days. A first number from the clock would mend that, but the weights, the pages and users' scripts count from 1. `TestKnownBugSecondHistory` shows it.
+- They may repeat if the clocks go back too, if the forgotten history had much shorter epochs, if the snapshots caught a vote under way, or while the feature is off.

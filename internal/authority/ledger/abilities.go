@@ -27,7 +27,8 @@ const destinationRules = 6
 // accountRules give no relay more weight over time than it has proved. Once they have opened accounts, they stay in force.
 const accountRules = 7
 
-// restartRules hold a weight that returns from zero to what it was before, and mark the entries that cannot be measured. They stay in force too.
+// restartRules hold a weight that returns from zero to what it was before, and mark the entries that cannot be measured. Those two stay in force too.
+// They also skip epochs' numbers after a long gap.
 const restartRules = 8
 
 // ErrLaterRules means that the other authorities make documents in a way that this program does not know.

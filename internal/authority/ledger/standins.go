@@ -37,11 +37,10 @@ func (s standIns) after(doc *consensus.Document, ballots []ballot, faulty int, h
 			s.Drawing, s.NextWeights = nil, nil
 		}
 	}
-	doc.StandInSeed = s.Seed
+	s.writeInto(doc)
 	var drawable, total uint64
 	for i := range doc.Relays {
 		r := &doc.Relays[i]
-		r.StandInWeight = s.Weights[r.ID]
 		drawable += uint64(min(r.StandInWeight, r.Weight(consensus.Entry)))
 		total += uint64(r.Weight(consensus.Entry))
 	}
@@ -55,4 +54,18 @@ func (s standIns) after(doc *consensus.Document, ballots []ballot, faulty int, h
 		}
 	}
 	return s
+}
+
+// afterSkip is after for a document whose number has skipped. A draw's secrets and its patience go by those numbers, so it begins again in the next epoch.
+func (s standIns) afterSkip(doc *consensus.Document) standIns {
+	s.Drawing, s.NextWeights = nil, nil
+	s.writeInto(doc)
+	return s
+}
+
+func (s standIns) writeInto(doc *consensus.Document) {
+	doc.StandInSeed = s.Seed
+	for i := range doc.Relays {
+		doc.Relays[i].StandInWeight = s.Weights[doc.Relays[i].ID]
+	}
 }

@@ -65,7 +65,7 @@ func Genesis(name string, members []keys.ID) *State {
 // Signing reports whether a document waits for its signatures.
 func (s *State) Signing() bool { return s.unsigned != nil }
 
-// Step counts the entries so far.
+// Step rises with each entry.
 func (s *State) Step() uint64 {
 	if s.Signing() {
 		return 2*s.Weights.Epoch - 1
@@ -172,6 +172,7 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 	if parent != nil && in.Start.Before(parent.Start.Add(parent.Length)) {
 		in.Start = parent.Start.Add(parent.Length)
 	}
+	in.Skip = s.toSkip(in.Start, ballots)
 	for _, b := range ballots {
 		in.Votes = append(in.Votes, weights.Vote{Authority: b.author, Reports: b.vote.Reports})
 	}
@@ -200,7 +201,11 @@ func (s *State) decide(ballots []ballot) (*State, error) {
 	}
 	next.unsigned.Prekeys = agreedPrekeys(ballots, consensus.Faulty(len(s.Terms.Members)))
 	s.carryAdditions(next.unsigned, next.Relays, ballots)
-	next.standIns = s.standIns.after(next.unsigned, ballots, consensus.Faulty(len(s.Terms.Members)), s.namesRules(ballots, hastyRules))
+	if in.Skip > 0 {
+		next.standIns = s.standIns.afterSkip(next.unsigned)
+	} else {
+		next.standIns = s.standIns.after(next.unsigned, ballots, consensus.Faulty(len(s.Terms.Members)), s.namesRules(ballots, hastyRules))
+	}
 	next.unsigned.Handovers = s.handovers()
 	next.handover = s.nextHandover(next.unsigned, next.Terms.Members, ballots)
 	if next.handover != nil {

@@ -62,6 +62,7 @@ type Report struct {
 // Input is what the authorities agreed on for one epoch. Order does not matter.
 type Input struct {
 	Start      time.Time
+	Skip       uint64      // how many epochs' numbers to leave out
 	Candidates []Candidate // one for each relay; leave out those that are leaving
 	Votes      []Vote      // one for each authority, a quorum or more
 }

@@ -5,10 +5,14 @@ package consensus
 type Features uint32
 
 // Supported are the features of this program. Version 3 began with none.
-const Supported = SealedMarks
+const Supported = SealedMarks | SkippedEpochs
 
 // SealedMarks lets a client seal its cells' precedence, so that an entry cannot write a tag there.
 const SealedMarks Features = 1
+
+// SkippedEpochs lets a document's number be more than one past its parent's. A reader without it takes such
+// a document as if it had missed some, so a relay would refuse the old epoch before its clients had the new.
+const SkippedEpochs Features = 2
 
 // A feature is switched on once relays with switchOnShare of the weight in every position list
 // it. It stays on down to switchOffShare, so that a few relays cannot make it come and go.

@@ -24,7 +24,8 @@ var (
 // A document is held to the rules of its own version. Those of version 3 must never
 // be tightened, since readers of all ages check the documents of authorities of all ages.
 func CheckSuccessor(parent, child *Document) error {
-	if child.Epoch != parent.Epoch+1 || child.Parent != parent.Hash() {
+	skips := child.Epoch > parent.Epoch && parent.Features&SkippedEpochs != 0
+	if child.Epoch != parent.Epoch+1 && !skips || child.Parent != parent.Hash() {
 		return fmt.Errorf("%w: epoch %d is not the child of epoch %d", ErrBrokenChain, child.Epoch, parent.Epoch)
 	}
 	if child.oldVersion != 0 && parent.oldVersion == 0 {
