@@ -19,17 +19,50 @@ func (in *Inbox) serveUntilRevoked(handler http.Handler, w http.ResponseWriter, 
 		return
 	}
 	ctx, end := context.WithCancelCause(r.Context())
+	answer := &revocable{ResponseWriter: w}
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		if in.awaitRevocation(ctx, sha256.Sum256([]byte(tokenOf(r))), revocations) {
 			end(errUnauthorized)
-			control := http.NewResponseController(w)
-			_, _ = control.SetReadDeadline(time.Now()), control.SetWriteDeadline(time.Now())
+			answer.breakOff()
 		}
 	})
 	defer watching.Wait() // the connection may serve another call next
 	defer end(nil)
-	handler.ServeHTTP(w, r.WithContext(ctx))
+	handler.ServeHTTP(answer, r.WithContext(ctx))
+}
+
+// revocable is an answer whose deadlines stay in the past once it has been broken off, although its handler keeps renewing them.
+type revocable struct {
+	http.ResponseWriter
+	mu     sync.Mutex
+	broken bool
+}
+
+func (a *revocable) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *revocable) SetReadDeadline(at time.Time) error {
+	return a.setDeadline((*http.ResponseController).SetReadDeadline, at)
+}
+
+func (a *revocable) SetWriteDeadline(at time.Time) error {
+	return a.setDeadline((*http.ResponseController).SetWriteDeadline, at)
+}
+
+func (a *revocable) setDeadline(set func(*http.ResponseController, time.Time) error, at time.Time) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.broken {
+		at = time.Unix(1, 0)
+	}
+	return set(http.NewResponseController(a.ResponseWriter), at)
+}
+
+func (a *revocable) breakOff() {
+	a.mu.Lock()
+	a.broken = true
+	a.mu.Unlock()
+	_, _ = a.SetReadDeadline(time.Time{}), a.SetWriteDeadline(time.Time{}) // the call's context has ended too
 }
 
 // awaitRevocation reports false if ctx has ended first.

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -73,4 +74,23 @@ func TestATokenIsRefusedThoughAFullDiskCannotStoreItsRevocation(t *testing.T) {
 	}
 	db.full.Store(false)
 	r.eventually("the revocation to be stored", func() bool { return len(must(r.store.Tokens(r.ctx))) == 0 })
+}
+
+func TestAHandlerCannotRenewTheDeadlineOfACallThatIsBrokenOff(t *testing.T) {
+	t.Parallel()
+	written := make(chan error, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		answer := &revocable{ResponseWriter: w}
+		answer.breakOff()
+		control := http.NewResponseController(answer)
+		check(control.SetWriteDeadline(time.Now().Add(time.Hour)))
+		written <- control.Flush()
+	}))
+	defer server.Close()
+	if response, err := server.Client().Do(must(http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, nil))); err == nil {
+		check(response.Body.Close())
+	}
+	if <-written == nil {
+		t.Error("it has gone on writing")
+	}
 }
