@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** An endpoint that misses its own deadline by 200 ms leaves that time out of every link's silence (`internal/transport/link/own_pause.go`). At first only relays did so. No run of 60 then changed its exit, but one moved to its second entry, since the client's own wait had the same fault. A client now puts its test of another entry off by its pauses too. With both, all of 120 runs passed.
 
+That put off the client's word that it is offline too, so on a crowded machine a stream was once down while its client was ready. To let a client's links count their pauses again moved 1 run of 200 to its second entry. So only the word that it is offline goes by the clock.
+
 **Cost.** A node that is stopped notices a dead peer later, by the length of its pauses.
 
 **Tests.** `TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence` and `TestAClientsOwnPausePutsOffItsTestOfAnotherEntry`.

@@ -25,6 +25,7 @@ const (
 // may be the user's own, so some other relay must answer, and the entry must then miss another ping.
 type absence struct {
 	silence.Wait
+	excused                 time.Duration // the client's own pauses before it was noticed, which its streams have waited all the same
 	noticedAt, challengedAt clock.Time
 	othersTook              time.Duration // to answer
 }
@@ -77,7 +78,7 @@ func (u *User) Problem() (problem error) {
 func (u *User) Offline() bool { return u.Problem() != nil }
 
 func (g *guard) strandsCircuits() bool {
-	if !g.silent() || g.user.client.endpoint.Now()-g.absence.Since < offlineAfter {
+	if !g.silent() || g.user.client.endpoint.Now()-g.absence.Since+g.absence.excused < offlineAfter {
 		return false
 	}
 	for _, c := range g.circuits {
@@ -128,7 +129,7 @@ func (g *guard) beginSilence(w silence.Wait, now clock.Time) {
 	if w.PutOff(now + silence.EntryLate); g.link.PeerIsShortOfCPU() {
 		w.PutOff(w.Since + silence.Slowest)
 	}
-	g.absence = absence{Wait: w, noticedAt: now}
+	g.absence = absence{Wait: w, noticedAt: now, excused: g.link.Excused()}
 	for _, c := range g.sortedCircuits() { // the link repairs its own losses, and resends would only pile up in it
 		c.Stream.Postpone(now + onion.Lease)
 	}

@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"lanternpost/internal/base/clock"
+)
 
 // A node that misses its own deadline by this much has not been running.
 const leastOwnPause = 200 * time.Millisecond
@@ -18,10 +22,19 @@ func (e *Endpoint) advance() {
 	e.pausedUntil = e.now - 1 // a silence is never zero
 	for _, l := range e.links {
 		if l.repair.probes > 0 {
-			l.repair.silentSince = min(l.repair.silentSince+pause, e.pausedUntil)
+			l.repair.excuse(min(l.repair.silentSince+pause, e.pausedUntil))
 		}
 	}
 }
 
 // Paused returns for how long the node has been stopped, in all.
 func (e *Endpoint) Paused() time.Duration { return e.paused }
+
+// excuse lets the silence begin no sooner than a time.
+func (r *repair) excuse(until clock.Time) {
+	r.excused += max(until-r.silentSince, 0)
+	r.silentSince = max(r.silentSince, until)
+}
+
+// Excused returns how much of the node's own pauses Silence leaves out.
+func (l *Link) Excused() time.Duration { return l.repair.excused }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence(t *testing.T) {
-	for _, before := range []time.Duration{0, 300 * time.Millisecond} {
+	for _, before := range []time.Duration{10 * time.Millisecond, 300 * time.Millisecond} {
 		simulate(t, func(t *testing.T, r *rig) {
 			r.connect()
 			r.checkCarries(1)
@@ -22,6 +22,9 @@ func TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence(t *testing.T) {
 			r.pass(after)
 			var silence time.Duration
 			r.server.do(func() { silence = r.server.link.Silence() })
+			r.server.do(func() {
+				within(t, "the silence with the pause, in s", (silence + r.server.link.Excused()).Seconds(), 3.9, 4.5)
+			})
 			within(t, "the silence in s", silence.Seconds(), after.Seconds(), (before+after).Seconds()+0.5)
 		})
 	}
