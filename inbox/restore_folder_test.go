@@ -54,7 +54,10 @@ func TestARestoreBringsBackWhicheverFilesAreLost(t *testing.T) {
 		err := m.restoreIn(m.config.Dir, "", backup)
 		if revoked := lost>>3 == 1; revoked { // this fails if the token has come back
 			err = errors.Join(err, config.WriteNew(filepath.Join(m.config.Dir, tokenFile), []byte(whole[tokenFile]), 0o600))
-		} else if lost>>4 == 1 && isEarlierToken(strings.TrimSpace(whole[tokenFile]), folderOf(m.config.Dir)[tokenFile]) { // it could be a spare
+		} else if lost>>4 == 1 { // it could be a spare
+			if !isEarlierToken(strings.TrimSpace(whole[tokenFile]), folderOf(m.config.Dir)[tokenFile]) {
+				t.Errorf("without the files %05b, the token is not the backup's with a further ending", lost)
+			}
 			check(os.WriteFile(filepath.Join(m.config.Dir, tokenFile), []byte(whole[tokenFile]), 0o600))
 		}
 		if err != nil || fmt.Sprint(folderOf(m.config.Dir)) != fmt.Sprint(whole) {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lanternpost"
@@ -22,8 +23,9 @@ func TestAnEnvelopeWhoseReplyIsGoneIsOpenedOrRemoved(t *testing.T) {
 		for _, c := range []struct{ isWhole, isOpened bool }{{true, true}, {true, false}, {false, false}} {
 			isWhole := c.isWhole
 			a, told := answer(newSealedPost(t)), make(chan string, 100)
+			var toldOfRestore atomic.Bool
 			a.cfg.OnNotice = func(words string) {
-				if !strings.Contains(words, "the inbox went back") {
+				if cause != "restore" || !strings.Contains(words, "the inbox went back") || toldOfRestore.Swap(true) {
 					told <- words
 				}
 			}

@@ -114,13 +114,18 @@ func TestAStoreFromBeforeFormat6IsResumedOnlyOnceItIsBackedUp(t *testing.T) {
 
 func TestAResumptionThatStopsMidwayHoldsEveryShardOrNone(t *testing.T) {
 	t.Parallel()
-	for failing := range 3 {
+	for round := range 6 {
+		failing, restored := round%3, round < 3
 		full, dbs := &countedReads{memory: newMemory()}, memories(3)
 		dbs[failing] = full
 		p := startOn(t, dbs, roomy)
 		testkit.Must(0, p.AddToken(t.Context(), Token{Name: "bob", Digest: [32]byte{1}}))
-		for _, s := range p.shards { // as after a restore, each under an ID of its own
-			testkit.Must(0, s.lane.change(t.Context(), operation{}, func(t *txn) { t.hold(Restored) }))
+		if restored { // each shard is then held under an ID of its own
+			for _, s := range p.shards {
+				testkit.Must(0, s.lane.change(t.Context(), operation{}, func(t *txn) { t.hold(Restored) }))
+			}
+		} else {
+			testkit.Must(0, p.Hold(t.Context(), Restored))
 		}
 		asOf := p.status().Held.AsOf
 		if full.full.Store(true); p.Resume(t.Context(), WentBackSendReplies, asOf) == nil {

@@ -29,9 +29,13 @@ func later(version, origin uint64, roll ...uint64) Chart {
 	return c
 }
 
-// tellOfAMove reports whether the host has taken the roster, of which two machines tell it.
+// tellOfAMove reports whether the host has taken the roster. One machine tells it, and a second only if it has its first map.
 func tellOfAMove(h *Host, chart Chart, notice core.Notice) bool {
-	for _, from := range []int{1, 3} {
+	tellers := []int{1}
+	if h.Chart().IsFirst() {
+		tellers = []int{1, 3}
+	}
+	for _, from := range tellers {
 		h.hear(testkit.Must(json.Marshal(gossip{From: from, Chart: chart.Encode(), Notices: map[int]core.Notice{1: notice}})))
 	}
 	return h.known.Load().notices[1] == notice
