@@ -12,5 +12,5 @@ func identifyByInode(path string) (identity, error) {
 	if err != nil {
 		return identity{}, err
 	}
-	return identity{inode: uint64(found.Sys().(*syscall.Stat_t).Ino)}, nil
+	return identity{inode: uint64(found.Sys().(*syscall.Stat_t).Ino)}, nil //nolint:unconvert // some systems have 32 bits
 }
