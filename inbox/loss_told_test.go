@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"lanternpost/internal/message"
 )
@@ -84,9 +83,13 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 	t.Parallel()
 	r := newRestorable(t)
 	var own atomic.Value // the context of the stream's own dials, which come late as an idle stream's do
+	uploaded := make(chan struct{})
 	source := r.resumeVia(r.newState(), func(ctx context.Context) (net.Conn, error) {
 		if !own.CompareAndSwap(nil, ctx) && own.Load() == ctx {
-			time.Sleep(2 * time.Second)
+			select {
+			case <-uploaded:
+			case <-ctx.Done():
+			}
 		}
 		return r.dial(ctx)
 	})
@@ -106,6 +109,7 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 	for range 4 {
 		check(<-outcomes) // they began before the lost files, so the store knows their marks
 	}
+	close(uploaded)
 	_, loss := r.comeBack(stored(source))
 	if held := r.contents(); len(held) != 5 || loss != (lossTold{Files: 2}) {
 		t.Errorf("the inbox holds %q, and the source was told %+v", held, loss)
