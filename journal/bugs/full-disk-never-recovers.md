@@ -13,7 +13,9 @@ Status: fixed
 - A machine starts with replicas that lack room, and they stay halted.
 - A halted replica that has lost its seat is erased by the same rule as any other, which needs only its log. If the disk cannot even take the new roster, the state goes first.
 - One that keeps its seat is emptied and filled anew, as the manual has an operator do. That needs its disk to have been full for 10 s, its shard to have shrunk by an eighth, both peers to be current, and its log to have nothing that they have given up. One goes at a time, which frees the room for the others to open.
-- If its shard has not shrunk, it would keep deleted texts for good. So after `heal_after` it is emptied too, provided that its peers have erased something meanwhile. The file `outgrown` then keeps the next from beginning until the shard fits.
+- If its shard has not shrunk, it would keep deleted texts for good. So after `heal_after` it is emptied too, provided that its peers have erased something meanwhile. The file `outgrown` then keeps the next from beginning until the shard fits, or has no leader and so needs that seat.
+
+At first no emptied replica began while another on its machine was waiting. A tester, a model, found that after a second machine's death the first to begin kept all others halted, so that `resume --without` failed. The room that others have yet to take is now counted instead (`TestEmptiedReplicasBeginOnceTheirShardsHaveLostAnother`).
 
 A higher floor for followers, or more ballast, was considered. A snapshot brings additions and deletions in the order of their keys, so no fixed amount of room always suffices to reach the deletions.
 

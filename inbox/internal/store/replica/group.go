@@ -33,16 +33,17 @@ type Group struct {
 	number int
 	logger *slog.Logger
 
-	ticks    chan struct{}
-	events   *queue[func()]
-	jobs     *queue[core.Job]
-	unread   [mesh.MaxMachines]atomic.Int64 // by machine
-	view     atomic.Pointer[view]
-	status   atomic.Pointer[sighting]
-	trying   atomic.Bool
-	erasedAt atomic.Pointer[time.Time] // when it last had the group erase, as its leader
-	backlog  backlog
-	ear      core.Ear
+	ticks     chan struct{}
+	events    *queue[func()]
+	jobs      *queue[core.Job]
+	unread    [mesh.MaxMachines]atomic.Int64 // by machine
+	view      atomic.Pointer[view]
+	status    atomic.Pointer[sighting]
+	trying    atomic.Bool
+	erasedAt  atomic.Pointer[time.Time] // when it last had the group erase, as its leader
+	seenUnled atomic.Bool               // at relieveOne's last look
+	backlog   backlog
+	ear       core.Ear
 
 	turn     chan struct{} // holds a token from the start of a transaction until its fate is known
 	lastTerm uint64        // of the last transaction that succeeded; the token guards it

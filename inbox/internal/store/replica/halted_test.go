@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/testkit"
@@ -112,11 +114,17 @@ func TestAReplicaIsNotEmptiedUnlessThatHelpsAndBothPeersAreCurrent(t *testing.T)
 		}
 	}
 	wantKept("its shard has not shrunk")
+	full.cut.Store(true) // or it would rightly be emptied meanwhile
 	for i := range 20 {
 		c.put(fmt.Sprint("k", i), nil)
 	}
 	c.machines[1].stop()
+	full.cut.Store(false)
+	testkit.Eventually(t, "the other peer's answer", func() bool { return g.host.Look(t.Context()).Machines[0].Answered })
 	wantKept("a peer is away")
+	full.disk().free.Store(1 << 30) // a stop on a full disk reports any erasing that it has cut short
+	c.machines[1].start()
+	c.settle()
 }
 
 func TestDamageOutlastsARestartUntilItIsGone(t *testing.T) {
@@ -151,4 +159,32 @@ func TestDamageOutlastsARestartUntilItIsGone(t *testing.T) {
 	replace(wrong, value[:40])
 	m.start()
 	m.awaitPhase(core.Current)
+}
+
+func TestEmptiedReplicasBeginOnceTheirShardsHaveLostAnother(t *testing.T) {
+	t.Parallel()
+	for name, free := range map[string]int64{"with room": 1 << 30, "with room only to open": slackBytes / 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, plan.Place(3, 3)...)
+			for group := range c.groups {
+				c.onLeader(group, func(ctx context.Context, db kv.DB) error {
+					return write(ctx, db, kv.Pair{Key: []byte("k"), Value: []byte("v")})
+				})
+			}
+			full := c.machines[2]
+			full.stop()
+			full.files = emptyDisk()
+			for group := range c.groups {
+				testkit.Must(0, makeFolder(full.files, full.dir(group)))
+				testkit.Must(0, replaceFile(full.files, full.dir(group)+"/"+outgrownName, nil))
+			}
+			full.disk().free.Store(free)
+			c.machines[1].stop()
+			full.start()
+			testkit.Eventually(t, "each to begin", func() bool {
+				return !slices.ContainsFunc(full.host.Load().opened(), func(g *Group) bool { return g.phase() == core.Halted })
+			})
+		})
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"lanternpost/inbox/internal/pause"
@@ -54,7 +53,7 @@ func (h *Host) makeRoom(ctx context.Context) {
 	}
 }
 
-// relieveOne takes replicas, and for how long each has lacked room. It lets one begin that fits, or else empties the one that frees the most.
+// relieveOne takes replicas, and for how long each has lacked room. It lets those begin that fit or are needed, and empties the one that frees the most.
 func (h *Host) relieveOne(ctx context.Context, due map[*Group]time.Duration, uptime time.Duration) {
 	asked := time.Now()
 	answers := h.askAll(ctx)
@@ -63,8 +62,10 @@ func (h *Host) relieveOne(ctx context.Context, due map[*Group]time.Duration, upt
 	for g, fullFor := range due {
 		peers := h.peersOf(g, answers)
 		if g.isOutgrown() {
-			if (peers.wait || peers.bytes > 0 && h.hasRoomFor(peers.bytes)) && h.config.Files.Remove(g.outgrownPath()) == nil {
-				return
+			// A shard that has stopped needs this seat's greeting, and sends it nothing yet.
+			isStopped := peers.unled && g.seenUnled.Load()
+			if g.seenUnled.Store(peers.unled); isStopped || peers.bytes > 0 && h.hasRoomFor(peers.bytes, answers) {
+				_ = h.config.Files.Remove(g.outgrownPath()) // or else the next round does
 			}
 			continue
 		}
@@ -87,7 +88,7 @@ type peerWord struct {
 	bytes     int64 // the larger
 	erasedAgo time.Duration
 	notice    *core.Notice // their leader's
-	wait      bool         // they cannot go on without a greeting from this seat
+	unled     bool         // one answers, and they have no leader
 }
 
 func (h *Host) peersOf(g *Group, answers []survey) peerWord {
@@ -98,7 +99,7 @@ func (h *Host) peersOf(g *Group, answers []survey) peerWord {
 		if r.Machine == h.config.Self || !told {
 			continue
 		}
-		word.bytes, word.wait = max(word.bytes, bytes), word.wait || sum.Leader < 0 && r.Phase == core.Waiting
+		word.bytes, word.unled = max(word.bytes, bytes), sum.Leader < 0
 		if r.Phase == core.Current {
 			word.current++
 		}
@@ -112,13 +113,12 @@ func (h *Host) peersOf(g *Group, answers []survey) peerWord {
 	return word
 }
 
-// hasRoomFor is false while another replica may be about to take that room.
-func (h *Host) hasRoomFor(bytes int64) bool {
-	isFilling := func(g *Group) bool {
-		return g.phase() == core.Recovering || g.phase() == core.Copying || g.phase() == core.Waiting || embedded.IsFull(g.status.Load().Failure) && !g.isOutgrown()
-	}
-	if slices.ContainsFunc(h.running(), isFilling) {
-		return false
+// hasRoomFor leaves what the machine's other replicas have yet to take.
+func (h *Host) hasRoomFor(bytes int64, answers []survey) bool {
+	for _, g := range h.running() {
+		if g.phase() != core.Current && !g.isOutgrown() {
+			bytes += max(0, h.peersOf(g, answers).bytes-g.bytesOnDisk()) + slackBytes/2
+		}
 	}
 	disk, err := h.config.Files.GetDiskUsage(h.config.Files.PathDir(h.config.Rosters))
 	return err == nil && int64(disk.AvailBytes) >= bytes+bytes/shrunkPart+slackBytes
