@@ -28,6 +28,7 @@ In the simulation one machine's line is slow under load for up to 20 s, and that
 | is late, stalls and holds entries back | 4.7, 16.7, 18.9 | 2.8, 3.5, 5.4 | 4% | 0 |
 
 So the pause is often over the 3 s that a death costs. Lateness takes a second to show, and the last lease of two seconds or more must then run out. The death itself cost up to 7.2 s, since leases had grown.
+A machine whose incoming links each work only for a moment every 3 s can still put off an election. The longest such pause in 100 seeds was 10.6 s, and ended by itself.
 
 ## Options, and what failed
 
@@ -39,3 +40,4 @@ So the pause is often over the 3 s that a death costs. Lateness takes a second t
 | Refuse it from the first second of silence | Tried. Two stalls of 1.5 s in a row then left a machine out. It now begins with a late frame. |
 | Hand over by Raft's own transfer | Tried. That waits for the heir's acknowledgement, which is held back until the third has heard. The heir is now told directly. |
 | Wait 4 s for the third whatever the link's state | Tried. A follower that answers quickly and still cannot hear then held commits up for 5 s. It steps aside at once, as before. |
+| Call a link quick up to a round trip of a second | Tried. A follower whose leader had gone deaf to it stepped aside just before that, and was lost once the leader went deaf to the other too. A model that dropped one machine's large packets met this on real processes. The limit is now 0.75 s. |

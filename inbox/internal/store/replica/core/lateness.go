@@ -15,7 +15,7 @@ const (
 	patienceTicks = 4 * second
 	// A replica stays aside by L3 until another leads, but for resignTicks at most.
 	resignTicks = 3 * second
-	// quickAgain is the round trip that ends L2. It is less than begins it, so that one near the limit does not swing.
+	// quickAgain is the round trip of a link that is surely sound. It ends L2, and is less than begins that, so nothing swings.
 	quickAgain = 3 * lately / 4
 )
 
@@ -41,7 +41,7 @@ func (r *Replica) tickLateness() {
 	countWhile(r.isInTheWayOf(a) || r.isInTheWayOf(b), &r.wrongedFor)
 	r.lastCommit = r.log.Commit
 	for _, p := range r.peers {
-		countWhile(r.reaches(p, lately), &p.quickFor)
+		countWhile(r.reaches(p, quickAgain), &p.quickFor)
 	}
 	holdsUp := (r.leads() || r.leader() == 0) && !r.out && !r.paired && r.heldUpFor > electionTicks
 	hasHeir := !a.told.Rests || !b.told.Rests // or else each would give way in turn to one large entry

@@ -80,6 +80,22 @@ func TestOneSlowUplinkStopsNothing(t *testing.T) {
 	}
 }
 
+// A follower that hears its leader well, and is not heard, must not step aside before the lateness of its link shows.
+func TestALeaderThatGoesDeafToOnePeerAndThenTheOtherStopsNothing(t *testing.T) {
+	t.Parallel()
+	inCalmWith(t, 60, func(s *sim, leader, a, b *machine) {
+		s.load(50 * time.Millisecond)
+		s.pass(time.Second)
+		gap := s.longestGap(func() {
+			a.cutUntil[leader.number-1] = s.now + time.Hour
+			s.pass(s.upTo(3 * time.Second))
+			b.cutUntil[leader.number-1] = s.now + time.Hour
+			s.pass(8 * time.Second)
+		})
+		s.expect(gap < 5*time.Second, fmt.Sprint("writes wait for ", gap))
+	})
+}
+
 // withSlowUplinks gives one machine at a time a slow outgoing line.
 func (w *storm) withSlowUplinks() {
 	w.lull = max(w.lull, pick(w.sim, time.Second, 10*time.Second))
