@@ -12,7 +12,7 @@ Every byte on the machine is the same in both, the anchors are the same files, a
 On Linux such a store is now held as a copy (`TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore`). With each of the six releases' programs, `tar` and `cp -a` are held, and an upgrade in place is not.
 A copy without its times, as by `cp -r`, is held if every table was born at least two seconds after the time that Pebble's manifest gives for it (`TestAnEarlierReleasesCopyWithoutItsTimesIsHeld`).
 We had refused that, since it also holds a trial upgrade on a plain copy, and an original on a file server whose clock is ahead. That costs one `resume --latest`, and a hold is now chosen over a possible wrong answer. The first start reads the manifest twice.
-A store that has no table yet, as in its first run, has nothing that dates it. The birth of its folder would have to be compared with the store's own clock, which lags and is rounded.
+A store that has no table yet, as in its first run, has nothing that dates it. The birth of its folder would have to be compared with the store's own clock, which lags and is rounded. `TestKnownBugEveryCopyIsGoneBeforeItsFirstTable` shows such a copy serving.
 
 **When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
 A reply whose source was away leaves no trace anywhere.
@@ -34,7 +34,9 @@ And a third that restarts misses the loss of just its last write, if two that we
 
 **Removed machines.** A tester of moves, a model, removed three machines and then booted all three from snapshots of their whole disks. They knew only each other, and served as a second inbox until a source's mark held them.
 `inbox.Connect` no longer calls them. A machine now also calls the peers' port at the inbox's `address` as it starts, unless its map has that very name. If the address leads to a present machine, the three learn of their removal within a round trip, and of the later counts of syncs (`TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress`).
-They do not wait for the answer, since the address may lead to no such port and every start would be slower. If the address has moved since their snapshots, or names one of them, they know of no other machine, and their disks are those of an inbox that has had a power cut.
+They do not wait for the answer, since the address may lead to no such port and every start would be slower. If the address has moved since their snapshots, or names one of them, they know of no other machine, and their disks are those of an inbox that has had a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`).
+
+**Two stale maps.** An empty machine [takes a map that two others offer](../whose-store.md). If it meets only two that have missed a restore, it takes the replaced store's (`TestKnownBugEveryCopyIsGoneFromTwoStaleMaps`). Keep such machines stopped until they have been emptied.
 
 **All pairs, checked again** by a model that had seen none of this code. The snapshots and the unseen two hold. The copy without its times does not.
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
