@@ -21,3 +21,5 @@ In a founding without witnesses, a hundred identities on one host that confirm e
 Only a test network is founded without any. It admits only hosts at private addresses, and `authority found` says what it trusts.
 
 **Test.** `TestKnownBugCheatsGain`, in which cheats reach 2.45 times their due. `TestKnownBugFalseClaimsWinAnUnnamedFounding` shows the founding, and `TestKnownBugAWeekOfFloodsDrawsUsers` the flood, in which the gain peaks at 1.5.
+
+**Against what a relay gives its users,** no rule bounds the gain. It is 1.7 if the relay gives half its line, and briefly 2.5 for a tenth or 11 for a fiftieth.

@@ -42,4 +42,6 @@ They do not wait for the answer, since the address may lead to no such port and 
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
 So a program can tell such a copy once the store has a table, as it now does.
 
+**The evidence has limits.** A shard [checks only 20 unknown marks a second](../holds.md), so a flood of false ones can put a hold off. After a return that nothing has noticed, a lost mark equals its successor once in 2^24, and that loss goes untold. No test shows these two.
+
 **What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, or new ones start on a plain copy of an earlier release's store that has no table yet, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.

@@ -24,3 +24,6 @@ They then confirm a write, one dies, and the other goes back to the moment of th
 An empty replica that retires now takes the origin of the store that told it, and a stayer believes it about the very move that its own log proposes (`TestStayersBelieveAnEmptyLeaverAboutTheirOwnMove`, `TestAnEmptyReplicaOfAnotherStoreFinishesNoMove`).
 
 **Test.** `TestKnownBugReplicasWait` and `TestKnownBugReplicasWaitInAMove`. The wait [after a clean stop](../gaps-and-pairs.md#a-clean-stop-keeps-the-pair) had another cause, and is fixed.
+
+**Other waits,** which no expected failure shows. If the leader dies while a follower [catches up](../catching-up.md), writes wait for that to end. A machine whose incoming links flap [put off an election](../slow-uplinks.md) for up to 10.6 s in 100 seeds.
+A machine that goes back twice can leave [two rival entries](../gaps-and-pairs.md), and the shard then waits until one replica is emptied.

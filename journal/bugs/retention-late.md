@@ -47,4 +47,6 @@ The tests are `TestASmallStepOfTheClockDeletesNothingEarly`, `TestARestartForget
 
 **A slow disk.** Erasing takes about 50 syncs, so a slow disk keeps deleted text for longer than the promised ten seconds (`TestKnownBugASlowDiskKeepsDeletedText`). No fix has been tried.
 
+**Machines that differ.** The largest `retention` applies to all, even while its machine is down. No expected failure shows that.
+
 **What a user can still meet.** Messages can outstay `retention`, since time for which the machine was off does not count. Nor does a stop of all replicas count if their next leader had stopped well before the last. On a disk that syncs slowly, deleted text stays in the files for over ten seconds.

@@ -22,3 +22,5 @@ The model that listed the promises found two more in the manual. No fix has been
 
 - The embedded store writes a reading of the clock every ten minutes, whatever `time_step` is, and its files keep the order of writes. The file system also dates each file's last write (`TestKnownBugStolenKeysDateAMessage`). Rarer readings would make the retention [later after each boot](../stored-times.md). PostgreSQL's log has exact times, which no test shows.
 - An outbox holds each letter until it is saved, and an unlocked conversation has its key, even if it is sealed (`TestKnownBugStolenKeysOpenAQueuedLetter`). That copy is what lets a letter outlast a kill. `send` and `Send` make none that the device can read.
+
+**A reporter's sealed index** keeps the words of a tip that another has deleted until the reporter next lists, and the reporter's key opens it. No expected failure shows that.
