@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -165,4 +166,32 @@ func TestAFormerReplicaWhoseStateDoesNotOpenIsErased(t *testing.T) {
 	f.run(failing)
 	f.await("it to have its share", func(all Replication) bool { return all.Settled && all.Machines[3].Copies == 3 })
 	f.wantAllSaved()
+}
+
+func TestTheSpareMapUndoesNoEditOfThePeers(t *testing.T) {
+	t.Parallel()
+	f := quietFleet(t, 4)
+	awaitSpare := func(address string) {
+		f.eventually("the spare map", func() bool {
+			return !slices.ContainsFunc(f.members, func(m *member) bool {
+				spare := m.spareMap.Load()
+				return spare == nil || spare.Machines[3].Address != address
+			})
+		})
+	}
+	former, moved := f.members[3].peer, peerAddresses(1)[0]
+	awaitSpare(former)
+	f.stop(f.members...)
+	f.members[3].peer = moved
+	for _, m := range f.members {
+		path := filepath.Join(m.dir, ConfigFile)
+		check(os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte(former), []byte(moved)), 0o600))
+	}
+	f.runAll(f.members)
+	f.Inbox = f.members[0].Inbox
+	awaitSpare(moved)
+	must(f.readMap(f.ctx))
+	if chart := f.replicas.Chart(); !chart.IsFirst() || chart.Machines[3].Address != moved {
+		t.Errorf("the map has become %+v", chart.Map)
+	}
 }

@@ -85,6 +85,9 @@ func (in *Inbox) readMap(ctx context.Context) (row []byte, err error) {
 func (in *Inbox) changeMap(ctx context.Context, change func(plan.Map) (plan.Map, error)) (plan.Map, error) {
 	for {
 		row, err := in.readMap(ctx)
+		if spare, fits := spareIn(row, in.replicas.Chart()); err == nil && fits { // other machines may have put it in force
+			err = in.replicas.Take(spare)
+		}
 		old := in.replicas.Chart()
 		if err != nil {
 			return old.Map, err
@@ -125,7 +128,7 @@ func (in *Inbox) followMap(c Config) {
 		case <-changed:
 		case <-ticks:
 			if in.leadsFirstShard() {
-				_ = in.passOnMap(in.ctx) // or else the next round does
+				_, _ = in.readMap(in.ctx) // or else the next round does
 				for number, machine := range chart.Machines {
 					forgotten[number] = forgotten[number] || machine.State == plan.Removed && in.store.ForgetMachine(in.ctx, number) == nil
 				}

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 // changes nothing, and each machine remembers it. It comes into force with the first change, or when the other shards must heal.
 
 const spareMapEvery = 10 * time.Second
+
+// sparePrefix keeps the row from being read as a map that is in force.
+var sparePrefix = []byte("spare ")
 
 // keepSpareMap ends once the inbox has a later map.
 func (in *Inbox) keepSpareMap() {
@@ -35,32 +39,25 @@ func (in *Inbox) fetchSpareMap(ctx context.Context, first replica.Chart) error {
 		}
 	}
 	row, err := in.store.SwapChart(ctx, nil, nil)
-	if err == nil && len(row) == 0 {
-		in.spareMap.Store(nil) // the first shard may have begun anew
+	if _, fits := spareIn(row, first); err == nil && !fits && (len(row) == 0 || bytes.HasPrefix(row, sparePrefix)) {
+		in.spareMap.Store(nil) // the first shard may have begun anew, or the settings have changed
 		same := first.Map
 		same.Version++
 		spare, unled := in.replicas.Successor(ctx, first, same)
 		if unled != nil || slices.Contains(spare.Origins, 0) {
 			return unled
 		}
-		row, err = in.store.SwapChart(ctx, nil, spare.Encode())
+		row, err = in.store.SwapChart(ctx, row, slices.Concat(sparePrefix, spare.Encode()))
 	}
-	if err != nil {
-		return err
-	}
-	spare, err := replica.ParseChart(row)
-	if err == nil {
+	if spare, fits := spareIn(row, first); err == nil && fits {
 		in.spareMap.Store(&spare)
 	}
 	return err
 }
 
-// passOnMap takes the first shard's map, unless that is the spare one.
-func (in *Inbox) passOnMap(ctx context.Context) error {
-	row, err := in.store.SwapChart(ctx, nil, nil)
-	written, unread := replica.ParseChart(row)
-	if own := in.replicas.Chart(); err != nil || unread != nil || own.IsFirst() && written.Version == own.Version+1 && slices.Equal(written.Machines, own.Machines) && slices.Equal(written.Seats, own.Seats) {
-		return err
-	}
-	return in.replicas.Take(written)
+// spareIn returns the spare map that a row holds, if that changes nothing of a first map. The settings make that one, so an edit outdates the spare.
+func spareIn(row []byte, first replica.Chart) (spare replica.Chart, fits bool) {
+	encoded, isSpare := bytes.CutPrefix(row, sparePrefix)
+	spare, err := replica.ParseChart(encoded)
+	return spare, isSpare && err == nil && first.IsFirst() && slices.Equal(spare.Machines, first.Machines) && slices.Equal(spare.Seats, first.Seats)
 }
