@@ -1,11 +1,11 @@
 # The tests that changed after 67f89e29
 
-A fault test may be replaced only by one as strict. A model that wrote none of the changes read every change to an existing test, rig, model, checker or bench script, up to UPTO.
+A fault test may be replaced only by one as strict. A model that wrote none of the changes read every change to an existing test, rig, model, checker or bench script, up to 5e468f09.
 No change hid a new fault. No storm's limits, timing or seeds changed.
 
 ## Checked less than was needed, and now tightened
 
-All four pass.
+All six pass. The last two tests are themselves newer than 67f89e29.
 
 | Test | What could pass | Now |
 | --- | --- | --- |
@@ -13,6 +13,8 @@ All four pass.
 | `TestAnEnvelopeWhoseReplyIsGoneIsOpenedOrRemoved` | Any number of notices that the inbox went back, even after a mere withdrawal. | One is allowed, and only after a restore. |
 | The gossip tests' `tellOfAMove` | A machine that needs two tellers for its own store's later map or roster. | A second tells only a machine that has its first map. |
 | `TestAResumptionThatStopsMidwayHoldsEveryShardOrNone` | A fault under one hold for all shards, which the old test had used. | It tries that too, with each shard failing. |
+| `TestAFolderIsAnchoredWithoutStatx` | An `inbox init` that needs `statx`, since it had come to try an authority's instead. | It tries both. |
+| `TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence` | A fault in a pause before the cell leaves. The case that replaced it also failed in 38 of 100 runs, since bulk leaves at a shared wake-up, which 10 ms can miss. | The first case is back, and the others wait until the cell has left. It passed 500 runs with the same limits. |
 
 ## Weaker, and the old form fails
 
@@ -22,6 +24,7 @@ All four pass.
 - **Seed 554 of that test still fails,** as at 67f89e29. Messages 6 to 8 are gone, and are called unchecked where the model wants them lost. To see it, run `go test ./inbox -run TestEachLossIsExact/seed_554 -stories 600`.
 - **`TestStayersBelieveAnEmptyLeaverAboutTheirOwnMove` starts the newcomer,** which its known-bug form did not. That form still fails, but it asked too much: one stayer has an old disk, and [must wait](../docs/replicas.md) for the third seat, to which that rig brings no gossip.
   The new form allows 5 s where the old allowed a minute, and fails at 67f89e29.
+- **`TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory` had a case with one lost write for a while.** That went with the fix that needed a second sync. It is [an open bug](bugs/every-copy-is-gone.md), which `TestKnownBugEveryCopyIsGoneButARestartedThirds` shows.
 
 ## Following a change of behaviour that the docs state
 
@@ -44,4 +47,5 @@ All four pass.
 - The black box's growth rule has lost its exception for a weight that was zero. `bench/bugs/run` now fails if a known bug does not show, and the README itself must list each one.
 - Four more known-bug tests became ordinary, and demand no less: `TestAnEarlierReleasesCopyWithoutItsTimesIsHeld`, `TestATextThatARivalStoreHasInAnEarlyPlaceIsNotCalledLost`, `TestAReturningDiskKeepsALastWriteThatASnapshotLost` and `TestAnEmptyReplicaThatGoesBackPastAPowerCutCausesNoHold`. `TestKnownBugNeedlessHold` now shows the case that is left.
 - `TestOnlyAnEnvelopesReaderCanProveIt`, `TestARotationErasesWhatKilledOnesLeft` and the manual's tests of a spare folder and of replicas demand more.
-- The simulators, the model of moves and the other rigs only gained faults, mutants or fields, or follow a changed signature or format.
+- `TestUploadsUnderWayHideNoLostFile` holds its redial until the uploads end, where it slept for 2 s.
+- The simulators, the model of moves, the other rigs and the additions' patches only gained faults, mutants or fields, or follow a changed signature or format.
