@@ -22,6 +22,10 @@ func (u *User) askOthers(silent *guard, now clock.Time) {
 	}
 	doc := u.client.directory.Current()
 	listed := u.listedGuards(doc)
+	if len(listed) == 0 { // the consensus has dropped both, and no dial has drawn their successors yet
+		u.offered(doc, silent.ID)
+		listed = u.listedGuards(doc)
+	}
 	if len(listed) == 0 || u.client.endpoint.Overloaded() && waited < silence.Slowest {
 		return
 	}
