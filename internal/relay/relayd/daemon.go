@@ -16,6 +16,7 @@ import (
 	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory"
+	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay/quota"
 	"lanternpost/internal/transport/tcp"
 )
@@ -42,6 +43,7 @@ type daemon struct {
 	// What the disk has yet to take: the address that ReadStatus looks for, and the first onion key.
 	unsavedMetrics string
 	unsavedKey     bool
+	keysFollowed   *consensus.Document // the last by which the onion keys were kept
 
 	// directory counts the traffic with authorities.
 	directory traffic
@@ -161,17 +163,17 @@ func (d *daemon) replan() {
 }
 
 func (d *daemon) rotateOnionKeys() error {
-	next := d.onionKeys.next(d.tracker.Current(), d.identity.ID(), d.tracker.Now(), freshSecret())
+	doc := d.tracker.Current()
+	next := d.onionKeys.acrossSkip(d.keysFollowed, doc).next(doc, d.identity.ID(), d.tracker.Now(), freshSecret())
 	if len(d.onionKeys) == 0 { // a key that a restart would lose is better than none
 		d.onionKeys, d.unsavedKey = next, true
 	}
-	if slices.Equal(next, d.onionKeys) && !d.unsavedKey {
-		return nil
+	if !slices.Equal(next, d.onionKeys) || d.unsavedKey {
+		if err := next.save(d.cfg.statePath(onionFile)); err != nil {
+			return err
+		}
 	}
-	if err := next.save(d.cfg.statePath(onionFile)); err != nil {
-		return err
-	}
-	d.onionKeys, d.unsavedKey = next, false
+	d.onionKeys, d.unsavedKey, d.keysFollowed = next, false, doc
 	return nil
 }
 

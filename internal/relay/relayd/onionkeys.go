@@ -72,6 +72,17 @@ func (held onionKeys) next(doc *consensus.Document, id keys.ID, now time.Time, f
 	})
 }
 
+// acrossSkip keeps the numbers that doc has skipped after its parent from counting against a key's grace. Either may be nil.
+func (held onionKeys) acrossSkip(last, doc *consensus.Document) onionKeys {
+	ring := slices.Clone(held)
+	if last != nil && doc != nil && doc.Epoch > last.Epoch+1 && doc.Parent == last.Hash() {
+		for i := range ring {
+			ring[i].NeededIn += doc.Epoch - last.Epoch - 1
+		}
+	}
+	return ring
+}
+
 func (held onionKeys) secrets() [][32]byte {
 	secrets := make([][32]byte, len(held))
 	for i, key := range held {

@@ -71,3 +71,31 @@ func FuzzOnionKeyFile(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyOutlastsASkipOfEpochsNumbers(t *testing.T) {
+	for skip := uint64(4); skip < 9; skip++ {
+		id, now := keys.ID{1}, time.Unix(2e9, 0)
+		ring := onionKeys{{Secret: freshSecret(), MadeAt: now.Add(-onionKeyLife).Unix()}}
+		old := ring[0].public()
+		var last *consensus.Document
+		follow := func(epoch uint64, listed [32]byte) (keepsOld bool) {
+			doc := &consensus.Document{Epoch: epoch, Relays: []consensus.Relay{{ID: id, OnionKey: listed}}}
+			if last != nil {
+				doc.Parent = last.Hash()
+			}
+			ring, last = ring.acrossSkip(last, doc).next(doc, id, now, freshSecret()), doc
+			return ring[0].public() == old
+		}
+		follow(10, old)
+		fresh := ring[len(ring)-1].public()
+		if !follow(10+skip, fresh) || !follow(10+skip, fresh) {
+			t.Errorf("a skip of %d has erased the key that its parent lists", skip)
+		}
+		for later := range uint64(onionKeyGrace + 1) {
+			follow(11+skip+later, fresh)
+		}
+		if len(ring) != 1 {
+			t.Errorf("after a skip of %d, the old key stays", skip)
+		}
+	}
+}
