@@ -100,7 +100,9 @@ func TestUploadsUnderWayHideNoLostFile(t *testing.T) {
 		upload.Content = gated{upload.Content, open}
 		go func() { outcomes <- source.Attach(r.ctx, upload) }()
 	}
-	r.eventually("the uploads connect", func() bool { return r.connections(source) >= 5 })
+	r.eventually("the uploads have their marks", func() bool {
+		return r.sessionsThat(func(s *session) bool { return s.out.welcomed }) >= 5
+	})
 	check(source.Attach(r.ctx, file("kept.pdf", noise(10), "")))
 	r.backUp() // with the uploads' starts
 	check(errors.Join(source.Attach(r.ctx, file("lost1", noise(10), "")), source.Attach(r.ctx, file("lost2", noise(10), ""))))

@@ -138,3 +138,14 @@ Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363f
   of 60 runs on a line of 2 Mbit/s, 38 carried over 1.4 Mbit/s and 12 under 1. The controller takes at most 8% of loss for random.
 - That the route's first pause was the whole cause of the slow `TestBlockedUDP`. The test was as slow without it, until the status was mended too.
 - That the failure among 400 links came from the limit on handshakes from one address. None had been shed.
+
+## After 67f89e29
+
+| Seen as | Cause | Now |
+| --- | --- | --- |
+| `TestProxy/isolation` saw two exits | The product [took its own pause for a silence](bugs/own-pause-accuses.md). | Mended. |
+| `TestRelaysComeChangeAndGo` heard one authority | Probably the product, which [gave slow authorities too little time](bugs/slow-authorities-called-silent.md). | Mended, though the failure itself was not seen again. |
+| `TestCircuitsOutliveEntriesThatDieForGood` failed on many seeds | The product [asked no other relay](bugs/unlisted-entries-delay-a-move.md). | Mended. |
+| `TestUploadsUnderWayHideNoLostFile` met a loss, and later hung | The test made its backup once the uploads had connected, so a late welcome could give one a mark that the restore took. Our first guess was its sleep of 2 s, and a gate in its place turned the failure into a hang. | It waits for the welcomes. With those delayed by up to 60 ms, 59 of 200 runs failed before, and none after. Nobody else has checked this change. |
+
+`TestExitProcessKeepsToItsMemoryUnderHostileClients` passed 24 of 24 runs, four at a time on two shared cores, so its failure is still not traced.
