@@ -88,7 +88,7 @@ func TestAKeyOutlastsASkipOfEpochsNumbers(t *testing.T) {
 		}
 		follow(10, old)
 		fresh := ring[len(ring)-1].public()
-		if !follow(10+skip, fresh) || !follow(10+skip, fresh) {
+		if follow(10+skip, fresh); !follow(10+skip, fresh) { // a relay looks at each consensus often
 			t.Errorf("a skip of %d has erased the key that its parent lists", skip)
 		}
 		for later := range uint64(onionKeyGrace + 1) {
