@@ -28,3 +28,27 @@ func TestTransferPutsUpWithAQueueOfThreeSeconds(t *testing.T) {
 		}
 	}
 }
+
+// TCP fills a buffer of a second, backs off and fills it again. None of that is the stream's backlog.
+func TestTransferPutsUpWithADeepQueueThatSwings(t *testing.T) {
+	p := newPath()
+	p.cellTime, p.unwritten = 20*ms, 100_000
+	hold := func(queue, length time.Duration) {
+		p.queues = [split.Legs]time.Duration{queue, queue, queue, queue}
+		p.run(length)
+	}
+	swing := func(times int) {
+		for range times {
+			for queue := 500 * ms; queue < time.Second; queue += 10 * ms {
+				hold(queue, 30*ms)
+			}
+			for queue := time.Second; queue > 500*ms; queue -= 10 * ms {
+				hold(queue, 10*ms)
+			}
+		}
+	}
+	swing(10)
+	before := p.arrived()
+	swing(20)
+	within(t, "the cells that arrive in 40 s", p.arrived()-before, 1700, 2100)
+}
