@@ -30,6 +30,7 @@ func TestAReportersCommandsBearAFailingDisk(t *testing.T) {
 		}
 	}
 
+	n.run("", "reporter", "read", stream)
 	n.run("Deleted", "reporter", "delete", stream, "--yes")
 	const renames = "rename,renameat,renameat2"
 	if output, _, _ := n.straced([]string{"-e", "trace=" + renames, "-e", "inject=" + renames + ":error=ENOSPC"}, "reporter", "list"); !strings.Contains(output, "The index was not saved") {

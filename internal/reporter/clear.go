@@ -60,7 +60,15 @@ func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban b
 		return ErrChanged
 	}
 	t, history, err := d.Within(Shown{Mark: mark}).look(ctx, id)
-	if err == nil && ban {
+	if err != nil {
+		return err
+	}
+	claim, err := t.Claim(ctx)
+	if err != nil {
+		return err
+	}
+	defer claim.Release(ctx)
+	if ban {
 		err = t.ban(ctx, true)
 	}
 	if err != nil {
@@ -77,7 +85,9 @@ func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban b
 			others++
 		} else if e.Kind == KindTip {
 			own++
-			if err := t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref); errors.Is(err, inbox.ErrForbidden) {
+			if err := claim.Keep(ctx); err != nil {
+				return err
+			} else if err := t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref); errors.Is(err, inbox.ErrForbidden) {
 				refusal = err
 			} else if err != nil && !errors.Is(err, inbox.ErrNotFound) {
 				return err
@@ -101,7 +111,7 @@ func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
 		}
 	}
 	for _, note := range t.notes {
-		if others > 0 && note.Turn > 0 && len(note.To) > 1 {
+		if others > 0 && note.Turn > 0 && len(note.To) > 1 || t.isColleaguesClaim(note) {
 			continue
 		}
 		if err := t.remote.Proving(note.Proof).Withdraw(ctx, inbox.NotesStream, note.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {

@@ -20,6 +20,8 @@ type Target struct {
 	IsFile bool
 	Remote *inbox.Remote
 	Name   string // as in an Entry, if it is known
+	// Damaged says that nobody can open it.
+	Damaged bool
 }
 
 // Targets is for a Remote whose token needs no proofs.
@@ -49,7 +51,7 @@ func (t *Thread) ownAmong(ctx context.Context, wanted func(inbox.Ref) bool) (own
 		})
 		switch {
 		case err == nil || isDamage(err) && t.findAddress(ctx) == nil:
-			own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, proof), m.ID.String()})
+			own = append(own, Target{m.Ref, m.Attachment != nil, t.remote.Proving(t.proof, proof), m.ID.String(), err != nil})
 		case errors.Is(err, seal.ErrRejected) || errors.Is(err, inbox.ErrForbidden):
 			others++
 		case !errors.Is(err, inbox.ErrNotFound): // or else a colleague has been quicker

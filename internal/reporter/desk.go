@@ -43,6 +43,7 @@ type knowledge struct {
 	failing        map[inbox.StreamID]failure // by a refresh
 	sharedMasthead time.Time                  // by a refresh
 	acceptedDue    atomic.Int64               // of the overdue masthead under which the reporter has agreed to write
+	mayDelete      atomic.Bool                // its token is known to
 	noting         sync.Mutex                 // is held to read the notes
 
 	saving sync.Mutex

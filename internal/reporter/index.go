@@ -159,7 +159,7 @@ func (d *Desk) eraseWords(x index) error {
 		return fmt.Errorf("%w: %w", ErrKeepsDeleted, err)
 	}
 	for id, source := range x.Sources {
-		if x.Sources[id] = (&Source{Stream: source.Stream, Stale: true, Reading: source.Reading}); len(source.Seen) == 0 {
+		if x.Sources[id] = (&Source{Stream: source.Stream, Stale: true, Reading: source.Reading}); source.size() == 0 {
 			delete(x.Sources, id)
 		}
 	}

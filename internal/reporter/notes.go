@@ -31,6 +31,9 @@ type Said struct {
 	Owner  string   `json:"owner,omitzero"`
 	Handed []string `json:"handed,omitzero"` // the envelopes whose keys Owner was given
 
+	// Deleting marks a [Claim].
+	Deleting bool `json:"deleting,omitzero"`
+
 	Keys    seal.FileKeys     `json:"keys,omitzero"`
 	Writers map[string]string `json:"writers,omitempty"` // of those envelopes whose signers have left, and whom a new colleague never knew
 
@@ -87,7 +90,11 @@ func (d *Desk) hasNewNotes(ctx context.Context) (bool, error) {
 	if errors.Is(err, inbox.ErrNotFound) || isDamage(err) {
 		err = nil
 	}
-	return len(later) > 0 || read == 0 && len(notes) > 0, err
+	isNews := func(reply inbox.Reply) bool { // or else deleting many sources would fetch all notes for each
+		note := d.openNote(reply, nil)
+		return !note.Deleting || note.Signer != d.me
+	}
+	return slices.ContainsFunc(later, isNews) || read == 0 && len(notes) > 0, err
 }
 
 func (d *Desk) readNewNotes(ctx context.Context) error {
@@ -183,14 +190,23 @@ func (t *Thread) post(ctx context.Context, key string, said Said, readers seal.C
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(said)
-	var envelope bytes.Buffer
-	if err := errors.Join(err, t.key.SealNote(&envelope, inbox.NotesStream, readers, bytes.NewReader(text))); err != nil {
-		return err
-	}
-	tag := t.key.Tag("note " + said.About.String() + key + " " + said.Text)
-	if _, err = t.remote.Post(ctx, inbox.Outgoing{Stream: inbox.NotesStream, Key: tag, Body: envelope.Bytes()}); errors.Is(err, inbox.ErrConflict) {
+	if _, err = t.postFor(ctx, key, said, readers); errors.Is(err, inbox.ErrConflict) {
 		return nil // it is there, in another envelope
 	}
 	return err
+}
+
+// postFor takes the readers as they are.
+func (t *Thread) postFor(ctx context.Context, key string, said Said, readers seal.Cards) (Note, error) {
+	text, err := json.Marshal(said)
+	var envelope bytes.Buffer
+	if err := errors.Join(err, t.key.SealNote(&envelope, inbox.NotesStream, readers, bytes.NewReader(text))); err != nil {
+		return Note{}, err
+	}
+	tag := t.key.Tag("note " + said.About.String() + key + " " + said.Text)
+	ref, err := t.remote.Post(ctx, inbox.Outgoing{Stream: inbox.NotesStream, Key: tag, Body: envelope.Bytes()})
+	if err != nil {
+		return Note{}, err
+	}
+	return t.desk.openNote(inbox.Reply{Ref: ref, Body: envelope.Bytes()}, nil), nil
 }

@@ -10,22 +10,38 @@ import (
 // Reading is what a reporter has had on the screen of one source. Two programs' Readings add up, in either order.
 type Reading struct {
 	Seen     []string // the names of entries, in order
+	Printed  []string // likewise, of the tips that a command has printed or saved. A script may have, so they stay unread.
 	Unmarked int64    // when it was last marked as unread, which voids all that was seen before
 }
 
 func (r Reading) plus(other Reading) Reading {
 	if other.Unmarked > r.Unmarked {
 		return other
-	} else if other.Unmarked == r.Unmarked && len(other.Seen) > 0 {
-		r.Seen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Seen, other.Seen))))
+	} else if other.Unmarked == r.Unmarked {
+		r.Seen, r.Printed = union(r.Seen, other.Seen), union(r.Printed, other.Printed)
 	}
 	return r
 }
+
+func union(sorted, more []string) []string {
+	if len(more) == 0 {
+		return sorted
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(sorted, more))))
+}
+
+func (r Reading) size() int { return len(r.Seen) + len(r.Printed) }
 
 // Has reports whether an entry was on the screen.
 func (r Reading) Has(name string) bool {
 	_, seen := slices.BinarySearch(r.Seen, name)
 	return seen
+}
+
+// WasShown reports whether a tip was on the screen, or a command has printed or saved it.
+func (r Reading) WasShown(name string) bool {
+	_, printed := slices.BinarySearch(r.Printed, name)
+	return printed || r.Has(name)
 }
 
 // Unread counts what others have written that the reporter has not been shown.
@@ -55,6 +71,12 @@ func (d *Desk) SetSeen(id inbox.StreamID, shown History) {
 	d.changeIf(func() bool { return d.addReading(id, seen) })
 }
 
+// SetPrinted records the names of the tips that a command has printed or saved.
+func (d *Desk) SetPrinted(id inbox.StreamID, names []string) {
+	printed := Reading{Printed: names, Unmarked: d.Reading(id).Unmarked}
+	d.changeIf(func() bool { return d.addReading(id, printed) })
+}
+
 // SetUnread makes all of a stream unread again.
 func (d *Desk) SetUnread(id inbox.StreamID) {
 	unread := Reading{Unmarked: max(time.Now().UnixMilli(), d.Reading(id).Unmarked+1)}
@@ -68,7 +90,7 @@ func (d *Desk) addReading(id inbox.StreamID, more Reading) bool {
 		marked = *known
 	}
 	before := marked.Reading
-	if marked.Reading = before.plus(more); marked.Unmarked == before.Unmarked && len(marked.Seen) == len(before.Seen) {
+	if marked.Reading = before.plus(more); marked.Unmarked == before.Unmarked && marked.size() == before.size() {
 		return false
 	}
 	d.index.Sources[id] = &marked

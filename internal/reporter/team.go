@@ -131,6 +131,8 @@ func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner
 		return err
 	} else if present, _ := t.Turn(); present != turn {
 		return ErrOvertaken
+	} else if err := t.checkUnclaimed(); err != nil {
+		return err
 	}
 	readers, _ := t.sharers()
 	overtaken := ErrOvertaken
@@ -150,8 +152,10 @@ func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner
 	t.notes, t.weighed = d.Thread(id).notes, nil
 	if _, present := t.Turn(); present != owner {
 		return overtaken
+	} else if err := t.checkUnclaimed(); err != nil {
+		return err
 	}
-	return nil
+	return t.checkTipsStay(ctx) // last, since a deletion withdraws its claim only once they are gone
 }
 
 // handKeys sends them in a note of their own, since those who hear of a hand-over may not read every tip.

@@ -1,16 +1,27 @@
-# A reporter's deletion takes what its reporter has not seen
+# A reporter's deletion took what its reporter had not seen
 
-Status: open
+Status: fixed
 
 **Found by** the model that mended the reporters' page, by reading. Another model then showed both cases in tests.
 
-**How it shows.** A reporter reads a source, the source sends another tip, and the reporter runs `reporter delete STREAM --yes`. Both tips are deleted, although nobody has seen the second. A script that gives the whole ID does the same.
-On the page, a colleague takes a source just after Delete has checked it. The Take succeeds, and the tips are deleted all the same.
+**How it showed.** A reporter read a source, the source sent another tip, and `reporter delete STREAM --yes` deleted both. On the page, a colleague took a source just after Delete had checked it. The Take succeeded, and the tips were deleted all the same.
 
-**Cause.** The deletion does not depend on what its reporter saw. The page compares its mark with the source and then deletes, which takes a few round trips, and the inbox has no deletion that depends on the notes. The command has no mark, so it deletes whatever it finds.
+**Cause.** The command deleted whatever it found. The page checked and then deleted, and nothing ordered a Take between the two.
 
-**No fix has been tried.** The command could take the mark that `list` or `read` had shown. The page needs a deletion that the inbox refuses once there is a newer note.
+**Fix, for the command.** `read` and `save` note in the index which tips they have printed or saved. Without a question at a terminal, `delete` deletes nothing if any other tip is there, or if a colleague has the source.
+Those notes are apart from the page's marks, so that a script's `read` does not keep the page's dialog from naming a source as unread.
 
-**What to do.** In a script, name each tip with `reporter delete --message REF`. At a terminal, leave out `--yes`, and the command counts the tips before it asks.
+**Fix, for the Take.** A deletion first posts a sealed note, its claim, and then reads the notes. A Take posts its note, reads the notes, and then looks whether the tips are still there. The notes have one order, so at least one of the two gives way.
+The claim is withdrawn at the end. That of a program which has died counts for five minutes, and a long deletion renews its own each minute.
 
-**Tests.** `TestKnownBugDeletionTakesAnUnshownTip` and `TestKnownBugDeletionPassesATake`
+| Other option | Why not |
+| --- | --- |
+| A deletion that the inbox refuses once there is a newer note | The notes and the tips are in different shards, often under different leaders, so the gap would only be shorter. |
+| A Take that only looks for the tips afterwards | It can do so between the deletion's check and its first call. |
+| A claim that is itself a Take | A Take that had lost to it would come into force when it is withdrawn, and a later one could pass it. |
+
+**Cost.** A script must `read` or `save` before it deletes. Deleting a source that colleagues share takes three more calls, or four with a masthead, and leaves a deleted note's key in the notes' stream. A Take lists the source's tips once more.
+
+**Limits.** A program of an earlier release neither makes nor heeds a claim, and nor does one whose clock is minutes off. A deletion goes on without a claim if the notes have no room, since only deleting makes any, and a Take then has none either.
+
+**Tests.** `TestADeletionThatDoesNotAskTakesNoUnreadTip`, `TestADeletionLeavesNoClaim`, and `TestADeletionAndATakeNeverBothSucceed`, which runs each of the two before every call of the other.

@@ -95,33 +95,34 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) er
 		}
 		messages = append(messages, reporter.Target{Ref: m.Ref, IsFile: m.Attachment != nil, Remote: remote})
 	}
-	return c.deleteCounted(ctx, id, messages, func(ctx context.Context) error { return remote.DeleteAllButMessages(ctx, id) })
+	extent, err := c.confirm(ctx, id, messages)
+	if err != nil {
+		return err
+	} else if err := remote.DeleteAllButMessages(ctx, id); err != nil {
+		return err
+	} else if err := deleteAll(ctx, messages); err != nil { // which spares one that has come since
+		return err
+	}
+	return console.PrintLine("Deleted %s.", extent)
 }
 
-// deleteCounted spares a message that arrives while it asks. The messages go last, since a repeat may need their proofs.
-func (c *inboxDeleteCommand) deleteCounted(ctx context.Context, id inbox.StreamID, messages []reporter.Target, deleteRest func(context.Context) error) error {
+// confirm asks if need be, and returns the words for what is to go.
+func (c *inboxDeleteCommand) confirm(ctx context.Context, id inbox.StreamID, messages []reporter.Target) (extent string, _ error) {
 	files := 0
 	for _, m := range messages {
 		if m.IsFile {
 			files++
 		}
 	}
-	extent := fmt.Sprintf("%s and %s of stream %s", console.Count(len(messages)-files, "message"), console.Count(files, "file"), shortID(id))
+	extent = fmt.Sprintf("%s and %s of stream %s", console.Count(len(messages)-files, "message"), console.Count(files, "file"), shortID(id))
 	switch {
 	case c.Yes:
 	case console.IsTerminal(os.Stdin):
-		if err := console.Confirm(ctx, "Delete "+extent+", with its unfinished uploads and your replies, for good?"); err != nil {
-			return err
-		}
+		return extent, console.Confirm(ctx, "Delete "+extent+", with its unfinished uploads and your replies, for good?")
 	case len(strings.TrimSpace(c.Stream)) < shortDigits:
-		return fmt.Errorf("this would delete %s: add --yes, or give the whole ID", extent)
+		return extent, fmt.Errorf("this would delete %s: add --yes, or give the whole ID", extent)
 	}
-	if err := deleteRest(ctx); err != nil {
-		return err
-	} else if err := deleteAll(ctx, messages); err != nil {
-		return err
-	}
-	return console.PrintLine("Deleted %s.", extent)
+	return extent, nil
 }
 
 // deleteAll passes over the messages that have gone already.

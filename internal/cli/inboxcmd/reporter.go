@@ -229,21 +229,40 @@ func (c *reporterReadCommand) Run(ctx context.Context, parent *reporterCommand) 
 	if err != nil {
 		return err
 	}
-	defer remember(t.desk)
+	var printed []string
+	defer func() { t.rememberPrinted(printed) }()
 	var unread error // one damaged file must not hide the rest
 	err = printStream(ctx, t.remote, t.id, t.printReply, func(m inbox.Message) error {
 		tip, err := t.Open(ctx, m)
 		switch {
 		case tip.Repeat: // whose ref is needed to delete the tip
-			return console.PrintLine("%s\n  The same again as %s.\n", headingOf(m), tip.First.Short())
+			err = console.PrintLine("%s\n  The same again as %s.\n", headingOf(m), tip.First.Short())
 		case err == nil:
-			return printEntry(headingOf(m), tip.File, tip.Text)
+			err = printEntry(headingOf(m), tip.File, tip.Text)
 		case !errors.Is(err, seal.ErrRejected):
 			unread = fmt.Errorf("message %s: %w", m.Ref.Short(), err)
+			return cmp.Or(ctx.Err(), printHidden(m, err))
+		case errors.Is(err, seal.ErrForOthers): // which a hand-over may yet open
+			return cmp.Or(ctx.Err(), printHidden(m, err))
+		default: // it will never open
+			err = cmp.Or(ctx.Err(), printHidden(m, err))
 		}
-		return cmp.Or(ctx.Err(), console.PrintLine("%s\n  Not shown: %v.\n", headingOf(m), err))
+		if err == nil {
+			printed = append(printed, m.ID.String())
+		}
+		return err
 	})
 	return cmp.Or(err, unread)
+}
+
+func printHidden(m inbox.Message, cause error) error {
+	return console.PrintLine("%s\n  Not shown: %v.\n", headingOf(m), cause)
+}
+
+// rememberPrinted lets `delete` take those tips unasked.
+func (t thread) rememberPrinted(names []string) {
+	t.desk.SetPrinted(t.id, names)
+	remember(t.desk)
 }
 
 func (t thread) printReply(r inbox.Reply) error {
@@ -273,7 +292,8 @@ func (c *reporterSaveCommand) Run(ctx context.Context, parent *reporterCommand) 
 	if err := cmp.Or(err, compose.MakeFolder(c.Into)); err != nil {
 		return err
 	}
-	defer remember(t.desk)
+	var saved []string
+	defer func() { t.rememberPrinted(saved) }()
 	if c.Ref != "" {
 		ref, err := parseRef(c.Ref)
 		if err != nil {
@@ -289,7 +309,9 @@ func (c *reporterSaveCommand) Run(ctx context.Context, parent *reporterCommand) 
 		if tip.File != nil && !tip.Repeat {
 			err = t.save(ctx, m.Ref, c.Into)
 		}
-		if m.Attachment != nil && errors.Is(err, seal.ErrForOthers) && t.unnoted == nil {
+		if tip.File != nil && err == nil {
+			saved = append(saved, m.ID.String())
+		} else if m.Attachment != nil && errors.Is(err, seal.ErrForOthers) && t.unnoted == nil {
 			fmt.Fprintf(os.Stderr, "File %s was left out: %v.\n", m.Ref.Short(), err)
 		} else if err != nil && m.Attachment != nil {
 			unsaved = errors.Join(unsaved, fmt.Errorf("file %s was not saved: %w", m.Ref.Short(), err))
@@ -384,80 +406,4 @@ func (c *reporterWithdrawCommand) Run(ctx context.Context, parent *reporterComma
 		}
 		return t.ForReply(ctx, reply), t.id, nil
 	}))
-}
-
-func explainUnopened(cause error) error {
-	return fmt.Errorf("what you could not open stays, so try again or ask the inbox's operator to delete it: %w", cause)
-}
-
-func explainRights(err error) error {
-	if errors.Is(err, inbox.ErrForbidden) {
-		return fmt.Errorf("%w. It needs --may-delete, and then deletes only your own tips and replies. The inbox's operator can delete any", err)
-	}
-	return err
-}
-
-type reporterDeleteCommand struct {
-	Stream  string   `arg:"" optional:"" help:"The start of the stream's ID. Its tips for other reporters alone stay."`
-	Message []string `placeholder:"REF" help:"Delete only this message or file. May be repeated."`
-	Yes     bool     `short:"y" help:"Do not ask."`
-}
-
-func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand) error {
-	if (c.Stream == "") == (len(c.Message) == 0) {
-		return errors.New("name either a stream or --message")
-	}
-	if c.Stream != "" {
-		return explainRights(c.deleteStream(ctx, parent))
-	}
-	refs, refErr := parseRefs(c.Message)
-	d, err := parent.desk(ctx)
-	if err := cmp.Or(refErr, err); err != nil {
-		return err
-	}
-	defer remember(d)
-	messages, missed := d.Prove(ctx, refs)
-	if err = deleteMessages(ctx, messages); errors.Is(err, inbox.ErrForbidden) && missed != nil {
-		return explainUnopened(missed)
-	}
-	return explainRights(err)
-}
-
-// warnBeforeDeleting names what the page's dialog would. Only the page marks a tip as read, so a script is not told of that.
-func (t thread) warnBeforeDeleting(tips []reporter.Target, asks bool) {
-	if _, owner := t.Turn(); owner != "" && owner != t.desk.Name() {
-		fmt.Fprintf(os.Stderr, "Your colleague %s has taken this source.\n", owner)
-	}
-	reading := t.desk.Reading(t.id)
-	if unread := slices.DeleteFunc(slices.Clone(tips), func(tip reporter.Target) bool { return reading.Has(tip.Name) }); asks && len(unread) > 0 {
-		fmt.Fprintf(os.Stderr, "Unread on your page: %s.\n", console.Count(len(unread), "tip"))
-	}
-}
-
-func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *reporterCommand) error {
-	t, err := parent.thread(ctx, c.Stream)
-	if err != nil {
-		return err
-	}
-	defer remember(t.desk)
-	own, others, unread := t.Own(ctx)
-	t.warnBeforeDeleting(own, !c.Yes && console.IsTerminal(os.Stdin))
-	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
-		return unread
-	} else if len(own) > 0 || unread == nil {
-		err = (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).deleteCounted(ctx, t.id, own, t.DeleteAllButMessages)
-	}
-	if err == nil && unread == nil {
-		err = t.FinishDeleting(ctx, others)
-	}
-	if err == nil && unread != nil {
-		return explainUnopened(unread)
-	}
-	if err == nil && others > 0 {
-		err = console.PrintLine("Left %s, not sealed for you. The inbox's operator can delete any.", console.Count(others, "message"))
-	}
-	if err == nil && t.Spared() {
-		err = console.PrintLine("While the stream holds other tips, its uploads stay, as do your colleagues' replies and those of yours that the source has not received.")
-	}
-	return err
 }

@@ -1,16 +1,14 @@
-//go:build knownbugs
-
 package main
 
 import (
-	"strings"
 	"testing"
 
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
 )
 
-func TestKnownBugDeletionTakesAnUnshownTip(t *testing.T) {
+func TestADeletionThatDoesNotAskTakesNoUnreadTip(t *testing.T) {
+	t.Parallel()
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress(), "--reporters", testkit.ServerAddress())
 	n.start("inbox", "run")
@@ -22,8 +20,8 @@ func TestKnownBugDeletionTakesAnUnshownTip(t *testing.T) {
 	stream := n.run(`\n([0-9a-f]{16}) `, "reporter", "list")[1]
 	n.run("hello", "reporter", "read", stream)
 	n.run("", "send", "the real tip")
-	said, _ := n.command("reporter", "delete", stream, "--yes").CombinedOutput() // a refusal would be right too
-	if left, _ := n.command("reporter", "read", stream).CombinedOutput(); !strings.Contains(string(left), "the real tip") {
-		t.Errorf("a tip that nobody has seen is gone: %s", said)
-	}
+	n.fails("nothing.*was deleted.*1 unread tip", "reporter", "delete", stream, "--yes")
+	n.fails("nothing.*was deleted.*1 unread tip", "reporter", "delete", stream)
+	n.run("hello.*the real tip", "reporter", "read", stream)
+	n.run("Deleted 2 messages", "reporter", "delete", stream, "--yes")
 }

@@ -1,0 +1,123 @@
+package inboxcmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"lanternpost/inbox"
+	"lanternpost/internal/cli/console"
+	"lanternpost/internal/reporter"
+)
+
+// tipsPerClaimCheck take seconds at most.
+const tipsPerClaimCheck = 16 * deletionsAtOnce
+
+func explainUnopened(cause error) error {
+	return fmt.Errorf("what you could not open stays, so try again or ask the inbox's operator to delete it: %w", cause)
+}
+
+func explainRights(err error) error {
+	if errors.Is(err, inbox.ErrForbidden) {
+		return fmt.Errorf("%w. It needs --may-delete, and then deletes only your own tips and replies. The inbox's operator can delete any", err)
+	}
+	return err
+}
+
+type reporterDeleteCommand struct {
+	Stream  string   `arg:"" optional:"" help:"The start of the stream's ID. Its tips for other reporters alone stay."`
+	Message []string `placeholder:"REF" help:"Delete only this message or file. May be repeated."`
+	Yes     bool     `short:"y" help:"Do not ask, and delete nothing if a tip is unread or a colleague has the source."`
+}
+
+func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand) error {
+	if (c.Stream == "") == (len(c.Message) == 0) {
+		return errors.New("name either a stream or --message")
+	}
+	if c.Stream != "" {
+		return explainRights(c.deleteStream(ctx, parent))
+	}
+	refs, refErr := parseRefs(c.Message)
+	d, err := parent.desk(ctx)
+	if err := cmp.Or(refErr, err); err != nil {
+		return err
+	}
+	defer remember(d)
+	messages, missed := d.Prove(ctx, refs)
+	if err = deleteMessages(ctx, messages); errors.Is(err, inbox.ErrForbidden) && missed != nil {
+		return explainUnopened(missed)
+	}
+	return explainRights(err)
+}
+
+// objections names what the page's dialog would. A repeat of a tip counts by itself.
+func (t thread) objections(tips []reporter.Target) (sentences []string) {
+	if _, owner := t.Turn(); owner != "" && owner != t.desk.Name() {
+		sentences = append(sentences, fmt.Sprintf("Your colleague %s has taken this source.", owner))
+	}
+	reading := t.desk.Reading(t.id)
+	if unread := slices.DeleteFunc(slices.Clone(tips), func(tip reporter.Target) bool { return tip.Damaged || reading.WasShown(tip.Name) }); len(unread) > 0 {
+		sentences = append(sentences, fmt.Sprintf("It has %s, which `lanternpost reporter read %s` shows.", console.Count(len(unread), "unread tip"), shortID(t.id)))
+	}
+	return sentences
+}
+
+// deleteTips deletes an unread or a taken tip only after a question that has named it so.
+func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips []reporter.Target) error {
+	if objections := strings.Join(t.objections(tips), " "); objections != "" && (c.Yes || !console.IsTerminal(os.Stdin)) {
+		return fmt.Errorf("nothing of stream %s was deleted. %s To delete it all the same, run this at a terminal without --yes, or name each tip with --message", shortID(t.id), objections)
+	} else if objections != "" {
+		fmt.Fprintln(os.Stderr, objections)
+	}
+	extent, err := (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).confirm(ctx, t.id, tips)
+	if err != nil {
+		return err
+	}
+	claim, err := t.Claim(ctx)
+	if err != nil {
+		return err
+	}
+	defer claim.Release(ctx)
+	if err := t.DeleteAllButMessages(ctx); err != nil { // first, since a repeat needs the tips' proofs
+		return err
+	}
+	for some := range slices.Chunk(tips, tipsPerClaimCheck) {
+		if err := claim.Keep(ctx); err != nil {
+			return err
+		} else if err := deleteAll(ctx, some); err != nil {
+			return err
+		}
+	}
+	return console.PrintLine("Deleted %s.", extent)
+}
+
+func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *reporterCommand) error {
+	t, err := parent.thread(ctx, c.Stream)
+	if err != nil {
+		return err
+	}
+	defer remember(t.desk)
+	own, others, unread := t.Own(ctx)
+	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
+		return unread
+	} else if len(own) > 0 || unread == nil {
+		err = c.deleteTips(ctx, t, own)
+	}
+	if err == nil && unread == nil {
+		err = t.FinishDeleting(ctx, others)
+	}
+	if err == nil && unread != nil {
+		return explainUnopened(unread)
+	}
+	if err == nil && others > 0 {
+		err = console.PrintLine("Left %s, not sealed for you. The inbox's operator can delete any.", console.Count(others, "message"))
+	}
+	if err == nil && t.Spared() {
+		err = console.PrintLine("While the stream holds other tips, its uploads stay, as do your colleagues' replies and those of yours that the source has not received.")
+	}
+	return err
+}
