@@ -3,12 +3,15 @@ package embedded
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/testkit"
 )
 
@@ -55,5 +58,20 @@ func TestAStoreMayCloseAtAnyMomentOfItsReclaiming(t *testing.T) {
 		}
 		stop()
 		testkit.Must(0, db.Close())
+	}
+}
+
+func TestAReplicasFlushesWaitForItsNextErasing(t *testing.T) {
+	u := testkit.Must(OpenUnsynced(roomyDisk{vfs.NewMem()}, "", MaxMemory, slog.New(slog.DiscardHandler)))
+	defer u.Close()
+	for range restingFlushes / 2 {
+		value := testkit.Random(100)
+		testkit.Must(0, errors.Join(u.Apply([]kv.Pair{{Key: []byte("c1"), Value: value}, {Key: []byte("c2"), Value: value}}), u.Sync(), u.db.db.Flush()))
+	}
+	if m := u.db.db.Metrics(); m.Compact.Count+m.Compact.NumInProgress > 0 {
+		t.Error("Pebble has rewritten what the next erasing will")
+	}
+	if testkit.Must(0, u.Reclaim(t.Context())); sublevels(u.db.db) > 0 {
+		t.Error("the erasing has left flushes unmerged")
 	}
 }
