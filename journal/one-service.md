@@ -123,3 +123,8 @@ What to try, in order:
 3. Give all of a machine's shards one log, which is [the largest cost that is left](cheap-replicas.md#what-is-left).
 
 [Lines](lines.md) have since replaced portions, which did not end the collapse with more sources, and `status` now names a shard whose calls wait.
+
+## Run E's question
+
+This was written before its cluster. Does run D's check pass now that an overloaded inbox drains? And where does a machine's CPU go at this size, with 42 peers and 400,000 connections, which one machine cannot hold?
+The profile is to say what to make cheaper. `bench/results/one-service.sh` has the commands, and the inbox's machines have six cores in place of eight.
