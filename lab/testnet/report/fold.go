@@ -124,6 +124,7 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	}
 	if trouble != Struck {
 		phase.addIntact(part, wait, s.Client, int(fate.Entry), int(fate.Exit), s.Destination)
+		phase.Waits.of(Receipts).AddWait(coarse(f.waitBetween(m.At, fate.SavedAt)))
 		if !cold {
 			f.spend(&phase.Spent, s, m, fate, wait)
 		}
@@ -143,6 +144,14 @@ func (f folder) add(s messages.Stream, m messages.Message, fate *messages.Fate, 
 	if fate.SentAt != 0 && trouble != Struck {
 		f.Lateness.AddWait(max(time.Duration(fate.SentAt-f.zero)-m.At, 0))
 	}
+}
+
+// waitBetween takes a time of the run, and a Unix time in nanoseconds that is zero if nothing came.
+func (f folder) waitBetween(due time.Duration, cameAt int64) time.Duration {
+	if cameAt == 0 {
+		return figures.Never
+	}
+	return max(time.Duration(cameAt-f.zero)-due, 0)
 }
 
 // coarse rounds a wait up to whole milliseconds, and by at most 2.5% from 100 ms on.
@@ -170,11 +179,15 @@ func (f folder) addReply(s messages.Stream, m messages.Message, fate *messages.F
 	if m.ReplyBytes == 0 || fate.SavedAt == 0 || fate.Abandoned {
 		return
 	}
-	posted, wait := m.At+m.ReplyAfter, figures.Never
+	posted := m.At + m.ReplyAfter
 	if fate.RepliedAt != 0 {
-		posted, wait = fate.PostedAt, max(time.Duration(fate.RepliedAt-f.zero)-fate.PostedAt, 0)
+		posted = fate.PostedAt
 	}
+	wait := f.waitBetween(posted, fate.RepliedAt)
 	f.Waits.of(ToSource).AddWait(wait)
+	if !f.troubles.Touch(posted, s.Client, s.Destination, int(fate.Entry), int(fate.Exit)) {
+		f.Phases.of(f.plan.PhaseAt(posted)).Waits.of(ToSource).AddWait(coarse(wait))
+	}
 	if m.ReplyAfter > 0 {
 		f.Waits.of(ToIdleSource).AddWait(wait)
 	}

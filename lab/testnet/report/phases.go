@@ -36,6 +36,8 @@ type Phase struct {
 	Settled        figures.Waits  `json:"open_before"`
 	ColdFirst      figures.Waits  `json:"cold_first"`
 	Intact         figures.Waits  `json:"ends_intact"` // whether or not others had a fault
+	Receipts       figures.Waits  `json:"receipts"`
+	Replies        figures.Waits  `json:"replies"`
 	PathFloor      figures.Spread `json:"path_floor"`
 	Attachments    figures.Waits  `json:"attachments"`
 	BulkAnswered   float64        `json:"share_of_attachment_bytes_answered"`
@@ -223,6 +225,7 @@ func (t *phaseTraffic) sum(p *plan.Plan, phase plan.Phase, length time.Duration)
 		Name: phase.Name, FromSecond: time.Duration(phase.From).Seconds(), Seconds: length.Seconds(),
 		OfferedMbit: figures.Mbit(t.Offered, length), GoodputMbit: figures.Mbit(t.Carried, length),
 		Warm: t.Warm.all().Waits(), Settled: t.Waits[Settled].Waits(), ColdFirst: t.Waits[ColdFirst].Waits(), Intact: t.Intact.all().Waits(),
+		Receipts: t.Waits[Receipts].Waits(), Replies: t.Waits[ToSource].Waits(),
 		PathFloor:   figures.Spread{P50: t.Floors.Quantile(0.5), P99: t.Floors.Quantile(0.99)},
 		Attachments: t.Waits[Attachments].Waits(), BulkAnswered: figures.Ratio(t.BulkAnswered, t.Bulk),
 		Broken: t.Broken, BrokenIntact: t.BrokenIntact, Replicated: t.replicated(length),
@@ -265,6 +268,9 @@ func (r *Report) phaseTable(b *figures.Page) {
 	row("ends intact, p99", "v", func(p Phase) any { return p.Intact.P99 })
 	row("in the worst 10 s", "v", func(p Phase) any { return p.worstWindow().Intact })
 	row("ends intact, p99.9", "v", func(p Phase) any { return p.Intact.P999 })
+	row("their receipts' p50", "v", func(p Phase) any { return p.Receipts.P50 })
+	row("their receipts' p99", "v", func(p Phase) any { return p.Receipts.P99 })
+	row("their replies' p99", "v", func(p Phase) any { return p.Replies.P99 })
 	if slices.ContainsFunc(r.Phases, func(p Phase) bool { return p.Replicated.Receipts.Count > 0 }) {
 		row("replicated inbox: small", ".0f", func(p Phase) any { return p.Replicated.SmallPerSecond })
 		row("its attachments (Mbit/s)", ".0f", func(p Phase) any { return p.Replicated.BulkMbit })

@@ -94,6 +94,9 @@ const (
 	HostsUp     Class = "own hosts up" // due during a fault that spared the user's own host and inbox
 	PathStruck  Class = "path struck"  // those of HostsUp whose entry or exit had the fault
 
+	// Receipts are the waits of small messages with intact ends, without any reply.
+	Receipts Class = "receipts"
+
 	// These are the waits of replies, from the service to the source.
 	ToSource        Class = "to source"
 	ToIdleSource    Class = "to, idle" // replies that were held back

@@ -33,12 +33,8 @@ func (f folder) addReplicated(s messages.Stream, m messages.Message, fate *messa
 		phase.PeersBulk += float64(m.Payload)
 	}
 	add := func(class Class, due time.Duration, cameAt int64) {
-		wait := figures.Never
-		if cameAt != 0 {
-			wait = max(time.Duration(cameAt-f.zero)-due, 0)
-		}
 		if !f.troubles.Touch(due, s.Client, int(fate.Entry), int(fate.Exit)) {
-			f.Phases.of(f.plan.PhaseAt(due)).Waits.of(class).AddWait(coarse(wait))
+			f.Phases.of(f.plan.PhaseAt(due)).Waits.of(class).AddWait(coarse(f.waitBetween(due, cameAt)))
 		}
 	}
 	if m.Small {

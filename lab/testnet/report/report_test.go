@@ -114,6 +114,19 @@ func TestAReplysWaitCountsFromItsPosting(t *testing.T) {
 	}
 }
 
+func TestAPhaseGivesReceiptsApartFromReplies(t *testing.T) {
+	r := play(t, []scenario.Send{{At: time.Second, Bytes: 100, ReplyBytes: 100}}, nil, func(_ int, due time.Time) []journal.Event {
+		return []journal.Event{
+			{Kind: journal.Saved, Time: due.Add(300 * time.Millisecond)},
+			{Kind: journal.Received, Time: zero.Add(15 * time.Second), Span: 11 * time.Second, Tag: journal.Tag{Reply: 1}},
+		}
+	})
+	early, late := r.Phases[0], r.Phases[1]
+	if early.Warm.Max != 14000 || early.Receipts.Max != 300 || early.Replies.Count != 0 || late.Receipts.Count != 0 || late.Replies.Max != 4000 {
+		t.Error(r.Text())
+	}
+}
+
 func TestEveryTenSecondsOfAPhaseHaveTheirOwnP99(t *testing.T) {
 	sends := []scenario.Send{{At: 9 * time.Second, Bytes: 100}, {At: 19 * time.Second, Bytes: 100}, {At: 20 * time.Second, Bytes: 100}, {At: 35 * time.Second, Bytes: 100}}
 	r := play(t, sends, []scenario.Fault{{At: 30 * time.Second, Action: scenario.Kill, Host: exit}}, func(number int, due time.Time) []journal.Event {
