@@ -85,12 +85,18 @@ func (l *line) pass(weight int64) {
 	l.begin(weight)
 }
 
+// enterAtOnce begins a turn if that need not wait.
+func (l *line) enterAtOnce(weight int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.admit(weight)
+}
+
 // enter begins a turn if nobody waits and the shard has room. Otherwise it returns a place in line.
 func (l *line) enter(weight int64, again bool) *waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting == 0 && l.hasRoom() {
-		l.begin(weight)
+	if l.admit(weight) {
 		return nil
 	}
 	w := &waiter{weight: weight, since: time.Now(), called: make(chan struct{})}
@@ -161,6 +167,14 @@ func (l *line) least() int64 { return leastFlight / max(l.lines.parts, l.sharers
 func (l *line) hasRoom() bool {
 	return l.flight < l.least()+int64(l.round*storeTime.Seconds()/roundTime.Seconds()) ||
 		l.flight < leastFlight/l.sharers.Load() && l.lines.flight.Load() < leastFlight
+}
+
+func (l *line) admit(weight int64) bool {
+	free := l.waiting == 0 && l.hasRoom()
+	if free {
+		l.begin(weight)
+	}
+	return free
 }
 
 func (l *line) carry(weight int64) {

@@ -20,9 +20,10 @@ const (
 // whose records arrive whole, and which cannot go on after a write has timed out.
 type patientConn struct {
 	net.Conn
-	onRead   func(size int)
-	patience atomic.Int64              // of a read, or 0 for no limit
-	retry    atomic.Pointer[time.Time] // the deadline of writes
+	beforeRead func()
+	onRead     func(size int)
+	patience   atomic.Int64              // of a read, or 0 for no limit
+	retry      atomic.Pointer[time.Time] // the deadline of writes
 }
 
 // expectWithin sets the longest silence that later reads allow, or with 0 lifts the limit.
@@ -33,6 +34,7 @@ func (c *patientConn) expectWithin(silence time.Duration) {
 }
 
 func (c *patientConn) Read(p []byte) (int, error) {
+	c.beforeRead()
 	if silence := time.Duration(c.patience.Load()); silence != 0 {
 		_ = c.SetReadDeadline(time.Now().Add(silence))
 	}

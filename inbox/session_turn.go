@@ -64,6 +64,7 @@ func (s *session) hasReadEnough() bool {
 
 // pauseReading stands in for a reader that waits, until that has caught up and all is saved.
 func (s *session) pauseReading() {
+	s.saveHeldBack()
 	if s.paused = true; s.out.unread == nil {
 		s.out.unread, s.out.excused = time.AfterFunc(message.PingDue, s.standIn), false
 	}

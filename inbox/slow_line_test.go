@@ -162,7 +162,7 @@ func TestAFrameThatStandsStillEndsItsConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		defer far.Close()
-		conn := &patientConn{Conn: near, onRead: func(int) {}}
+		conn := &patientConn{Conn: near, beforeRead: func() {}, onRead: func(int) {}}
 		conn.expectWithin(stallTimeout)
 		for _, move := range []func([]byte) (int, error){conn.Read, conn.Write} {
 			began := time.Now()

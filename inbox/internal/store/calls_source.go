@@ -16,9 +16,12 @@ func (store *Store) Append(ctx context.Context, batch Batch) (Outcome, error) {
 	if store.replicas == nil {
 		return store.shards[store.of(batch.Stream)].save(ctx, batch)
 	}
-	call := appendCall{batch: batch}
-	err := store.do(ctx, store.of(batch.Stream), &call)
-	if len(batch.Messages) == 0 && batch.Attachment == (message.AttachmentID{}) { // no attempt can have saved anything
+	return store.appendAtLeader(ctx, &appendCall{batch: batch})
+}
+
+func (store *Store) appendAtLeader(ctx context.Context, call *appendCall) (Outcome, error) {
+	err := store.do(ctx, store.of(call.batch.Stream), call)
+	if len(call.batch.Messages) == 0 && call.batch.Attachment == (message.AttachmentID{}) { // no attempt can have saved anything
 		return call.outcome, err
 	}
 	return call.outcome, cmp.Or(err, call.doubt(call.outcome))
