@@ -73,7 +73,7 @@ func TestTheRecordCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
 	defer db.Close()
 	const most = 100
 	db.records.capacity = most * recordCost
-	from, busy := cachedReader{db, db.records}, []byte("Abusy")
+	from, busy := cachedReader{db}, []byte("Abusy")
 	for i := range 10 * most {
 		testkit.Must(from.Get(t.Context(), busy, []byte{'A', byte(i), byte(i >> 8)}))
 		db.Peek(func(held kv.Reader) { testkit.Must(held.Get(t.Context(), busy)) })
