@@ -154,6 +154,7 @@ func (g *Group) run() {
 			g.replica.NoteBacklog(lagging || g.backlog.exists(tickedAt), lagging || g.host.backlogged.Load())
 			g.replica.Tick()
 			g.replica.Flush()
+			g.tickLog()
 			g.tendHalted()
 			g.hearNotice()
 			g.eraseIfReplaced()
@@ -191,6 +192,12 @@ func (g *Group) do(job core.Job) {
 		g.working--
 		then()
 	})
+}
+
+func (g *Group) tickLog() {
+	if g.folder != nil && g.replica.Halted() == nil {
+		g.folder.log.Tick()
+	}
 }
 
 // tendHalted starts again after a full disk. After any other failure, what the system says of the disk cannot be trusted.

@@ -45,7 +45,10 @@ type Record struct {
 }
 
 // A record is its length, a checksum of that and of the rest, its head, its notes after their length, and its entries.
-const prefixBytes = 8
+const (
+	prefixBytes = 8
+	tokenAt     = 10 * 8 // within the head
+)
 
 // headBytes is the size of a head by the file's magic. That of earlier releases ends before the seating.
 var headBytes = map[string]int{magic: binary.Size(Head{}), earlierMagic: binary.Size(Head{}) - binary.Size(Seating{})}
