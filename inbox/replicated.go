@@ -24,6 +24,7 @@ import (
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/proof"
+	"lanternpost/internal/base/threads"
 	"lanternpost/internal/message"
 )
 
@@ -299,6 +300,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if err != nil {
 		return none, errors.Join(err, counts.close())
 	}
+	replicas.Busy = new(threads.Load).Share
 	settled := *c
 	go listener.follow(func(ctx context.Context) string {
 		return settled.listenAddressOfPeer(ctx, host.Map(), self, net.DefaultResolver.LookupNetIP)

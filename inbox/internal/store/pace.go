@@ -5,53 +5,47 @@ import (
 	"time"
 )
 
-// A replicated commit costs three syncs and several packets, however little it holds. So each shard of a busy machine
-// commits once in a beat, and all at the same moment, which lets them share packets. See journal/cheap-replicas.md.
+// A replicated commit costs three syncs and several packets, however little it holds. So a machine that is short of CPU
+// has a beat. Its shards commit once in that, and all at the same moment, which lets them share packets. See journal/the-beat.md.
 const (
-	paceWindow = 100 * time.Millisecond
-	// A machine is busy once sources make busyOperations in a window. Its beat then doubles as they do.
-	busyOperations            = 100
-	shortestBeat, longestBeat = 10 * time.Millisecond, 20 * time.Millisecond
-	// Those are twice as long on a machine with more than fewReplicas, since each makes its own syncs.
-	fewReplicas = 12
+	// There is none up to easyLoad of the CPU. It grows with the square of what is beyond that, to longestBeat at fullLoad.
+	longestBeat        = 40 * time.Millisecond
+	easyLoad, fullLoad = 0.3, 0.65
+	// It follows a change of the load within about loadMemory, since a longer beat also lowers the load.
+	loadMemory = time.Second
+
+	// A beat gathers nothing from callers that wait for each other. So it is at most worthOfOne
+	// for each of the sources' operations in a paceWindow, beyond the first calmOperations.
+	paceWindow     = 100 * time.Millisecond
+	calmOperations = 20
+	worthOfOne     = 500 * time.Microsecond
 )
 
 // pace is shared by the shards that a machine leads.
 type pace struct {
-	mu         sync.Mutex
-	window     time.Duration // when the present one began
-	operations [2]int        // in that, and in the one before
-}
+	busy func(time.Time) float64 // see route.Replicas
 
-// beatAfter counts the sources' operations in a commit, and returns the length of a beat, which is 0 on a calm machine.
-func (p *pace) beatAfter(group []*operation, now time.Duration) (beat time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if window := now.Truncate(paceWindow); window == p.window+paceWindow {
-		p.window, p.operations = window, [2]int{0, p.operations[0]}
-	} else if window > p.window {
-		p.window, p.operations = window, [2]int{}
-	}
-	for _, op := range group {
-		if op.fromSource {
-			p.operations[0]++
-		}
-	}
-	for next, least := shortestBeat, busyOperations; next <= longestBeat && max(p.operations[0], p.operations[1]) >= least; next, least = 2*next, 2*least {
-		beat = next
-	}
-	return beat
+	mu         sync.Mutex
+	window     time.Time // when the present one began
+	operations int       // in that
+	load       float64   // smoothed
+	beat       time.Duration
 }
 
 // rest returns how long a shard waits after a commit that began some time ago, and was not full.
-func (r *replicas) rest(group []*operation, took time.Duration) time.Duration {
-	now := time.Since(r.began)
-	beat := r.pace.beatAfter(group, now)
-	if beat > 0 && r.Held() > fewReplicas {
-		beat *= 2
+func (p *pace) rest(group []*operation, took time.Duration, now time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, op := range group {
+		if op.fromSource {
+			p.operations++
+		}
 	}
-	if len(group) > 2 {
-		beat = max(beat, r.Router.Pace()) // answers leave no more often
+	if passed := now.Sub(p.window); passed >= paceWindow && p.busy != nil {
+		p.load += (p.busy(now) - p.load) * min(1, passed.Seconds()/loadMemory.Seconds())
+		shortage, operations := min(1, max(0, p.load-easyLoad)/(fullLoad-easyLoad)), float64(p.operations)*paceWindow.Seconds()/passed.Seconds()
+		p.beat = time.Duration(min(float64(longestBeat)*shortage*shortage, float64(worthOfOne)*max(0, operations-calmOperations))).Truncate(time.Millisecond)
+		p.window, p.operations = now, 0
 	}
-	return (now - took).Truncate(beat) + beat - now
+	return now.Add(-took).Truncate(p.beat).Add(p.beat).Sub(now)
 }

@@ -26,6 +26,7 @@ type peer struct {
 	*Router
 	place          int
 	arrived, ready chan struct{} // there are frames to read, or to send
+	soon           *time.Timer   // for news that wakes nobody
 	stop           chan struct{}
 	unheard        atomic.Int32 // ticks since a frame came straight from it
 
@@ -50,7 +51,9 @@ type arrival struct {
 func newPeer(r *Router, place int) *peer {
 	drained := make(chan struct{})
 	close(drained)
-	return &peer{Router: r, place: place, detour: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), stop: make(chan struct{}), drained: drained}
+	p := &peer{Router: r, place: place, detour: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), stop: make(chan struct{}), drained: drained}
+	p.soon = time.NewTimer(tick)
+	return p
 }
 
 func draw() uint64 { return rand.Uint64() | 1 }
@@ -89,6 +92,8 @@ func (p *peer) run() {
 				ready = nil
 				rest.Reset(pause)
 			}
+		case <-p.soon.C:
+			nudge(p.ready)
 		case <-rest.C:
 			ready = p.ready
 		case <-ticks.C:

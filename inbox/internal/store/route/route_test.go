@@ -158,7 +158,7 @@ func TestUnderLossCallsGetTheirOwnAnswersAndNoNewsIsMissedInSilence(t *testing.T
 			}
 			const news = 200
 			for number := range news {
-				n.routers[1].Load().Publish(0, []byte{byte(number)})
+				n.routers[1].Load().Publish(0, []byte{byte(number)}, Everyone())
 				time.Sleep(3 * time.Millisecond)
 			}
 			callers.Wait()
@@ -311,7 +311,7 @@ func TestAMachineWithManyPeersGathersItsWrites(t *testing.T) {
 		}
 		time.Sleep(2 * tick)
 		for range notices {
-			routers[0].Publish(0, []byte{1})
+			routers[0].Publish(0, []byte{1}, Everyone())
 			time.Sleep(time.Second / notices)
 		}
 		time.Sleep(2 * slowestPace)
