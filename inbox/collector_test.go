@@ -32,8 +32,11 @@ func TestABacklogDoesNotMakeCollectingDearer(t *testing.T) {
 		return percent
 	}
 	for _, live := range []uint64{50 * megabyte, 200 * megabyte, 600 * megabyte} {
-		if busy := after(300*megabyte, live); busy < 100 || uint64(busy)*live/100 > live+leastGarbage {
+		if busy := after(300*megabyte, live); busy < 100 || uint64(busy)*live/100 > min(4*live, 640*megabyte+leastGarbage) {
 			t.Errorf("busy with %d MiB: %d%%", live/megabyte, busy)
+		}
+		if busiest := after(2000*megabyte, live); busiest != 400 {
+			t.Errorf("at its busiest with %d MiB: %d%%", live/megabyte, busiest)
 		}
 		if idle := after(megabyte, live); uint64(idle)*live/100 > live/garbagePart+leastGarbage {
 			t.Errorf("idle with %d MiB: %d%%", live/megabyte, idle)

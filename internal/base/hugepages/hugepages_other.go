@@ -5,3 +5,5 @@ package hugepages
 func advise(int) {}
 
 func collapseProgram() {}
+
+func installed() int64 { return 0 }
