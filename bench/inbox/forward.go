@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/base/hugepages"
 )
 
 // forward is the service of the users command. It sends each message on to the stream whose ID
@@ -57,6 +58,7 @@ type parcel struct {
 }
 
 func (f forward) Run(ctx context.Context) error {
+	hugepages.Use(hugepages.NoLimit)
 	in, err := f.open(ctx)
 	if err != nil {
 		return err

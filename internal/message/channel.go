@@ -28,7 +28,7 @@ type channel struct {
 	holders holders                      // see Recall
 
 	mu         sync.Mutex
-	changed    chan struct{} // closed at any change that a caller may wait for; made on demand
+	changed    signal // raised at any change that a caller may wait for
 	state      State
 	carrier    *connection     // the latest that has sent a hello
 	serving    *connection     // from before its handshake to its end
@@ -102,6 +102,11 @@ func (ch *channel) State() State {
 
 // await is called with the lock held, and releases it until ready is true.
 func (ch *channel) await(ctx context.Context, ready func() bool) error {
+	return ch.awaitOn(ctx, ready, ch.changes)
+}
+
+// awaitOn is await, which looks again only once the channel that changes returns is closed.
+func (ch *channel) awaitOn(ctx context.Context, ready func() bool, changes func() <-chan struct{}) error {
 	for !ready() {
 		if ch.ctx.Err() != nil {
 			return context.Cause(ch.ctx)
@@ -109,7 +114,7 @@ func (ch *channel) await(ctx context.Context, ready func() bool) error {
 		if ctx.Err() != nil {
 			return ch.explain(ctx.Err())
 		}
-		changed := ch.changes()
+		changed := changes()
 		ch.mu.Unlock()
 		select {
 		case <-changed:
@@ -129,17 +134,24 @@ func (ch *channel) explain(err error) error {
 	return fmt.Errorf("%w; the last attempt failed: %w", err, ch.trouble)
 }
 
-func (ch *channel) changes() <-chan struct{} {
-	if ch.changed == nil {
-		ch.changed = make(chan struct{})
+func (ch *channel) changes() <-chan struct{} { return ch.changed.next() }
+
+func (ch *channel) announce() { ch.changed.raise() }
+
+// signal wakes those who wait for it. It is under the channel's lock.
+type signal struct{ raised chan struct{} }
+
+func (s *signal) next() <-chan struct{} {
+	if s.raised == nil {
+		s.raised = make(chan struct{})
 	}
-	return ch.changed
+	return s.raised
 }
 
-func (ch *channel) announce() {
-	if ch.changed != nil {
-		close(ch.changed)
-		ch.changed = nil
+func (s *signal) raise() {
+	if s.raised != nil {
+		close(s.raised)
+		s.raised = nil
 	}
 }
 

@@ -98,6 +98,7 @@ func (s *Stream) handle(c *connection, kind Kind, body []byte) (err error) {
 		err = s.onReply(c, kind, body)
 	case KindDamaged:
 		c.damaged = true
+		s.arrived.raise()
 	case KindDigest:
 		c.digest, _, err = Decode[FileDigest](body)
 	default:

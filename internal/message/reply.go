@@ -20,7 +20,8 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	defer s.mu.Unlock()
 	s.receivers++
 	defer func() { s.receivers-- }()
-	if err := s.await(ctx, func() bool { return len(s.replies) > 0 && !s.passing() && !s.awaitsMark() || s.hasUntoldDamage() }); err != nil {
+	ready := func() bool { return len(s.replies) > 0 && !s.passing() && !s.awaitsMark() || s.hasUntoldDamage() }
+	if err := s.awaitOn(ctx, ready, s.newsForReceiver); err != nil {
 		return Reply{}, err
 	} else if len(s.replies) == 0 {
 		s.toldDamaged = s.carrier.lastReply + 1
@@ -36,6 +37,14 @@ func (s *Stream) Receive(ctx context.Context) (_ Reply, err error) {
 	}
 	s.passRepeats()
 	return reply, nil
+}
+
+// newsForReceiver spares one that has no reply at hand from waking at each message, mark and receipt.
+func (s *Stream) newsForReceiver() <-chan struct{} {
+	if len(s.replies) == 0 {
+		return s.arrived.next()
+	}
+	return s.changes()
 }
 
 // LastGiven returns the position by which the inbox knows the last reply that Receive has returned.
@@ -181,6 +190,7 @@ func (s *Stream) onReply(c *connection, kind Kind, body []byte) error {
 	c.lastReply, c.damaged = position.Number, false
 	c.noteDelivery()
 	c.monitor.replied()
+	s.arrived.raise()
 	c.replyBytes += uint64(len(reply.Body))
 	next := s.judge(reply)
 	if s.replies = append(s.replies, next); next.repeat && reply.File != nil {

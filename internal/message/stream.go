@@ -42,6 +42,7 @@ type Stream struct {
 	// Replies.
 	replies         []arrival // not yet taken
 	replyBytes      int
+	arrived         signal   // raised at each reply, and at word of a damaged one
 	given           Position // the inbox's, of the last reply that Receive has returned
 	toldDamaged     uint64   // the reply that Receive has last called damaged
 	receivers       int      // calls of Receive that are waiting
