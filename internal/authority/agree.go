@@ -63,7 +63,7 @@ func (a *authority) takeStep(ctx context.Context, state agreed) {
 	}
 	if state.Signing() {
 		a.log.Attend(ctx)
-	} else if !a.waitToVote(ctx, state) {
+	} else if !a.waitToVote(ctx, state) || !a.outwaitForgottenEpochs(ctx, state) {
 		return
 	}
 	for warned := time.Now(); ctx.Err() == nil; {

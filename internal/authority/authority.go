@@ -60,6 +60,7 @@ type Hooks struct {
 	// For this package's tests.
 	opened func(*authority)
 	clock  func() time.Time
+	booted func() time.Time
 }
 
 type authority struct {
@@ -70,6 +71,7 @@ type authority struct {
 	logger       *slog.Logger
 	client       *http.Client
 	started      time.Time
+	booted       time.Time // the machine, or zero if that is unknown
 	machineClock func() time.Time
 	// unusedKey is the path of unusedKeyFile.
 	unusedKey string
@@ -133,6 +135,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	if hooks.clock == nil {
 		hooks.clock = time.Now
 	}
+	if hooks.booted == nil {
+		hooks.booted = config.Booted
+	}
 	unlock, err := cfg.lockState()
 	if err != nil {
 		return err
@@ -154,7 +159,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	a := &authority{
 		identity: identity, charter: charter, logger: hooks.Logger, client: fetch.NewClient(hooks.Dial), started: time.Now(),
 		archive: cfg.archive(), pending: cfg.pendingFile(), registry: newRegistry(time.Duration(charter.Epoch)),
-		unusedKey: cfg.unusedKeyPath(), machineClock: hooks.clock,
+		unusedKey: cfg.unusedKeyPath(), machineClock: hooks.clock, booted: hooks.booted(),
 	}
 	a.destinations.set(charter.Destinations)
 	a.registry.own, _ = relay.OwnAddresses() // where a sandbox hides them, every relay counts as being elsewhere

@@ -53,6 +53,7 @@ type testMember struct {
 	stop    func()
 	notes   []string      // outside its folder; none, as after the loss of its whole machine
 	prober  Prober        // nil for the network's
+	booted  time.Time     // zero for a machine that has always run
 	skew    atomic.Int64  // of its clock
 	frozen  watched[bool] // while true, nothing that it sends or is sent moves
 }
@@ -162,6 +163,7 @@ func (n *testNetwork) start(members ...*testMember) {
 			NotePaths:    func(keys.ID) []string { return m.notes },
 			WrapListener: func(l net.Listener) net.Listener { return frozenListener{l, m} },
 			clock:        func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) },
+			booted:       func() time.Time { return m.booted },
 			opened: func(a *authority) {
 				m.running.Store(a)
 				close(opened)

@@ -13,7 +13,7 @@ type Operator struct{ a *authority }
 
 // Resume vouches for the disk until the process ends. It is refused if the disk is known to be old.
 func (o Operator) Resume() (string, error) {
-	if err := o.a.checkHistory(); err == nil || o.a.confirmed.Load() && errors.Is(err, engine.ErrUnconfirmed) {
+	if err := o.a.checkHistory(); o.a.checkReboot(o.a.agreed.value()) == nil && (err == nil || o.a.confirmed.Load() && errors.Is(err, engine.ErrUnconfirmed)) {
 		return "This authority was not waiting for anyone to vouch for its disk.", nil
 	} else if err := o.a.checkNewest(); err != nil {
 		return "", err

@@ -1,36 +1,90 @@
 package authority
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/keys"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/testkit"
 )
 
 func TestMachinesThatAllGoBackAfterALongGapSignNoNumberTwice(t *testing.T) {
-	allGoBackAfter(t, 10*time.Minute)
+	n, last := allGoBack(t)
+	n.skip(10 * time.Minute)
+	n.start(n.members...)
+	n.allPass(last)
+	n.audit()
 }
 
-// allGoBackAfter leaves no note and no relay that remembers the first history. Only the clocks have gone on.
-func allGoBackAfter(t *testing.T, gap time.Duration) {
+func TestMachinesThatAllBootFromFreshSnapshotsSignNoNumberTwice(t *testing.T) {
+	n, last := allGoBack(t)
+	n.reboot()
+	for _, m := range n.members {
+		n.says(m, "has booted since")
+	}
+	n.skip(10 * time.Minute)
+	n.allPass(last)
+	n.audit()
+}
+
+func TestOperatorsEndTheWaitAfterAPowerCut(t *testing.T) {
 	n := startNetwork(t, 4)
+	n.allPass(0)
+	stopAll(n.members...)
+	n.skip(time.Minute)
+	n.reboot()
+	for _, m := range n.members {
+		n.says(m, "has booted since")
+	}
+	last := n.members[0].epoch()
+	for _, m := range n.members[1:] {
+		testkit.Must(m.operator().Resume())
+	}
+	n.allPass(last + 1)
+	n.audit()
+}
+
+func TestSnapshotsFromBeforeTheFoundingFoundNothing(t *testing.T) {
+	n := newNetwork(t, 1)
+	m := n.members[0]
+	key := testkit.Must(keys.Load(filepath.Join(m.seat.Dir, keyFile))).ID()
+	check(t, os.WriteFile(filepath.Join(m.seat.Dir, unusedKeyFile), unusedKeyNote(key, time.Now().Add(-time.Minute)), 0o600))
+	n.reboot()
+	if err := m.running.Load().checkHistory(); !errors.Is(err, errMayHaveSigned) {
+		t.Errorf("it would found a network: %v", err)
+	}
+}
+
+func (n *testNetwork) skip(gap time.Duration) {
+	for _, m := range n.members {
+		m.skew.Add(int64(gap))
+	}
+}
+
+func (n *testNetwork) reboot() {
+	for _, m := range n.members {
+		m.booted = time.Now()
+	}
+	n.start(n.members...)
+}
+
+// allGoBack leaves the authorities stopped, with no note and no relay that remembers the first history. It returns that one's last epoch.
+func allGoBack(t *testing.T) (n *testNetwork, last uint64) {
+	n = startNetwork(t, 4)
 	n.allPass(0)
 	stopAll(n.members...)
 	goBack, then := n.copyFolders(), testkit.Must(directory.NewTracker(directory.TrackerConfig{Authorities: n.charter.Authorities()}))
 	check(t, then.Offer(testkit.Must(testkit.Must(Load(filepath.Join(n.members[0].seat.Dir, ConfigFile))).Archived(n.members[0].epoch()))))
 	n.start(n.members...)
-	last := n.advance(4).Epoch
+	last = n.advance(4).Epoch
 	goBack()
 	n.followed.Store(then)
-	for _, m := range n.members {
-		m.skew.Store(int64(gap))
-	}
-	n.start(n.members...)
-	n.allPass(last)
-	n.audit()
+	return n, last
 }
 
 func TestRelaysThatLackTheEpochAfterASkipStillVouchForADisk(t *testing.T) {

@@ -67,9 +67,22 @@ Three relays that went back to the seventh release followed it too, and clients 
 Clients fetch that document when it starts, and not ahead. Relays that are not upgraded refuse the old epoch at once, and released readers do not check the growth limit across the skip.
 A draw of the seed of stand-ins begins again. An entry that misses the skipping document seems to have been away for twice the gap, so after an outage of 12 hours the authorities may misjudge where its clients are.
 
-**What a user can still meet.** This stays by choice. To hold the authorities after every power cut would end it, but would need their operators each time. So back up only the key.
+**Fourth fix.** Fresh snapshots still repeated numbers. But a disk that goes back without its notes needs a reboot, and the machine knows when it booted. Whatever it has forgotten was signed before then.
+So an authority whose machine booted after a vote was due casts no ballot until the next number skips, and until an epoch and a quarter have passed since the boot, which passes a forgotten skip too. A reboot between two votes costs nothing, and nor does one that the others' quorum outlasts.
+Likewise the file that lets a key found a network counts only until the next boot.
 
-- The chain still forks. Weights, members and destinations go back to the snapshot's, and a weight may be over 1.25 times that of the forgotten history.
-- Numbers repeat if the machines go back within two epochs or about five minutes of the snapshot, or within three epochs of a skip. `TestKnownBugSecondHistoryFromFreshSnapshots` shows the first. To skip at every late epoch would narrow that, but would make skips common.
-- They repeat after snapshots from before the founding, which count for three days. A first number from the clock would mend that, but the weights, the pages and users' scripts count from 1. `TestKnownBugSecondHistory` shows it.
-- They may repeat if the clocks go back too, if the forgotten history had much shorter epochs, if the snapshots caught a vote under way, or while the feature is off.
+| Option | Why it lost |
+| --- | --- |
+| Hold the authorities after each such power cut. | The operators know no more than the rule does, and the network would not come back by itself. |
+| Skip at once after a reboot. | It needs new rules for the ledger, and two boots from one snapshot within an epoch would pick the same number. |
+| Go by the missing note in memory. | It does not say when the machine booted, so every rolling reboot would cost a skip. |
+
+**Its tests.** `TestMachinesThatAllBootFromFreshSnapshotsSignNoNumberTwice`, `TestOperatorsEndTheWaitAfterAPowerCut` and `TestSnapshotsFromBeforeTheFoundingFoundNothing`.
+
+**Its cost.** If more than f authorities are down while a vote is due, and reboot, the next consensus comes an epoch and a quarter after the boot, and at least an epoch, or five minutes, late. The old one serves meanwhile, and `authority resume` ends the wait. A founding after a reboot needs that command too. Only Linux is asked when it booted.
+
+**What a user can still meet.** Back up only the key.
+
+- The chain still forks. Weights, members and destinations go back to the snapshot's, and a weight may be over 1.25 times that of the forgotten history. That history may have lowered any weight to any level, so no weights are safe for both.
+- Numbers repeat if machines go back with their memory, and so without a boot, within two epochs or about five minutes of the snapshot, or within three epochs of a skip (`TestKnownBugSecondHistory`). Such a machine sees only that its clock has jumped, as after a pause.
+- They may repeat if the clocks go back too, if the forgotten history had much shorter epochs or several skips, if the snapshots caught a vote under way, or while the feature is off.

@@ -15,15 +15,19 @@ const leastGap = 5 * time.Minute
 // toSkip returns how many numbers to leave out before a document that starts then. It is two for
 // each epoch since the newest began, so that a second return to one snapshot passes the first's numbers too.
 func (s *State) toSkip(start time.Time, ballots []ballot) uint64 {
+	if from, can := s.SkipsFrom(); !can || start.Before(from) || !s.namesRules(ballots, restartRules) {
+		return 0
+	}
+	return 2 * uint64(start.Sub(s.Latest().Start)/s.Latest().Length)
+}
+
+// SkipsFrom returns the earliest start at which the next document's number skips, if the network has that feature.
+func (s *State) SkipsFrom() (_ time.Time, can bool) {
 	parent := s.Latest()
-	if parent == nil || parent.Features&consensus.SkippedEpochs == 0 || !s.namesRules(ballots, restartRules) {
-		return 0
+	if parent == nil || parent.Features&consensus.SkippedEpochs == 0 {
+		return time.Time{}, false
 	}
-	since := start.Sub(parent.Start)
-	if since-parent.Length < max(parent.Length, leastGap) {
-		return 0
-	}
-	return 2 * uint64(since/parent.Length)
+	return parent.Start.Add(parent.Length + max(parent.Length, leastGap)), true
 }
 
 // Skipped returns how many numbers have been left out since the older of the published documents.
