@@ -1,9 +1,11 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 
 	"lanternpost/inbox/internal/store"
@@ -58,6 +60,23 @@ func (in *Inbox) serveTokenNow(r *request) (any, error) {
 
 func tokenAsOf(token Token) store.AsOf { return store.AsOf(fmt.Sprintf("%x", token.Digest[:8])) }
 
+// errUnknownOutcome is for a call that must not be made anew, since it may have been outdated by its own first try.
+var errUnknownOutcome = errors.New("a machine failed during the call, and another call has come since: see whether it has taken effect before you repeat it")
+
+// doubtKey is the key under which a call's context may hold a *bool, which is set once a try has failed that may have taken effect.
+type doubtKey struct{}
+
+// changeAsOf returns ErrOutdated only if the call has done nothing.
+func (r *Remote) changeAsOf(ctx context.Context, method, path string, query url.Values, asOf AsOf) error {
+	var doubted bool
+	query.Set("as_of", string(asOf))
+	_, err := fetch[any](context.WithValue(ctx, doubtKey{}, &doubted), r, method, path+"?"+query.Encode(), nil)
+	if doubted && errors.Is(err, ErrOutdated) {
+		return errUnknownOutcome
+	}
+	return err
+}
+
 // changeAsOfNow makes a call on what the path subject names, such that it touches nothing later if it arrives late.
 func (r *Remote) changeAsOfNow(ctx context.Context, method, subject, part string, query url.Values) error {
 	_, err := whileOutdated(func() (any, error) {
@@ -65,8 +84,37 @@ func (r *Remote) changeAsOfNow(ctx context.Context, method, subject, part string
 		if err != nil {
 			return nil, err
 		}
-		query.Set("as_of", string(now.AsOf))
-		return fetch[any](ctx, r, method, subject+part+"?"+query.Encode(), nil)
+		return nil, r.changeAsOf(ctx, method, subject+part, query, now.AsOf)
 	})
 	return err
+}
+
+// DropConsumer is [Inbox.DropConsumer].
+func (r *Remote) DropConsumer(ctx context.Context, name string) error {
+	drop := func(asOf AsOf) error {
+		return r.changeAsOf(ctx, http.MethodDelete, "consumers/"+pathWord(name), url.Values{}, asOf)
+	}
+	first, err := r.ConsumerNow(ctx, name)
+	if err != nil {
+		return err
+	} else if err := drop(first); !errors.Is(err, ErrOutdated) || len(first.ByShard()) == 0 {
+		return err
+	}
+	for shard, asOf := range first.ByShard() { // those that have dropped it know the repeat, and only the others get a new AsOf
+		_, err := whileOutdated(func() (any, error) {
+			refusal := drop(asOf)
+			if !errors.Is(refusal, ErrOutdated) {
+				return nil, refusal
+			}
+			now, err := r.ConsumerNow(ctx, name)
+			if each := now.ByShard(); shard < len(each) {
+				asOf = each[shard]
+			}
+			return nil, cmp.Or(err, refusal)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -226,11 +226,6 @@ func (r *Remote) SkipAsOf(ctx context.Context, name string, asOf AsOf) error {
 	return err
 }
 
-// DropConsumer is [Inbox.DropConsumer].
-func (r *Remote) DropConsumer(ctx context.Context, name string) error {
-	return r.changeAsOfNow(ctx, http.MethodDelete, "consumers/"+pathWord(name), "", url.Values{})
-}
-
 // ReadStream is [Inbox.ReadStream].
 func (r *Remote) ReadStream(ctx context.Context, stream StreamID, after Ref, limit int) ([]Message, error) {
 	from := ""

@@ -121,6 +121,9 @@ func (r *Remote) roundTrip(transport *http.Transport, request *http.Request) (re
 		f.leave(at)
 		tried, failures = append(tried, at), errors.Join(failures, err)
 		again, doubted = mayRepeat(request, response, err), doubted || !errors.Is(err, errUnreached)
+		if told, asked := request.Context().Value(doubtKey{}).(*bool); asked && doubted {
+			*told = true
+		}
 		next := f.choose(shard, tried)
 		if err == nil {
 			refusal, refusals = cmp.Or(refusal, inMemory(response)), refusals+1

@@ -1,17 +1,20 @@
-# A ban, or the dropping of a consumer, can take effect twice
+# A ban, or the dropping of a consumer, could take effect twice
 
-Status: open
+Status: fixed
 
 **Found by** a model that checked the clients' record, by reading. Another model then showed it in tests.
 
-**How it shows.** A machine carries out `Remote.Ban` and dies before it answers. Another caller lifts the ban, and the first call bans the stream again.
-`Remote.DropConsumer` likewise drops what the consumer has acknowledged since the first try, so those messages come again. That breaks the promise that a machine's failure repeats no call.
+**How it showed.** A machine carried out `Remote.Ban` and died before it answered. Another caller lifted the ban, and the first call banned the stream again.
+`Remote.DropConsumer` likewise dropped what the consumer had acknowledged since the first try. The search for the same mistake found that `RevokeToken` could revoke a later token of that name, and that a drop which one shard called outdated was made twice in the others.
 
-**Cause.** The `Remote` repeats the request at another machine, which refuses it because the first try has made its [`as_of`](closed-call-takes-effect.md) outdated.
-`changeAsOfNow` takes that to mean that the call has done nothing, so it reads a new `as_of` and calls again.
+**Cause.** The `Remote` repeated the request at another machine, which refused it because the first try had made its [`as_of`](closed-call-takes-effect.md) outdated. It took that to mean that the call had done nothing, read a new `as_of`, and called again.
 
-**No fix has been tried.** The refusal does not say whose change outdated the call. A call could bring the random value that it leaves, and so know its own, or the `Remote` could report that the outcome is unknown.
+**Fix.** One `as_of` takes effect once. Each of the 256 rows for bans, and for drops, keeps a keyed digest of its last 16 calls, and a repeat of one of those succeeds and does nothing. That also serves scripts, which repeat by hand.
+A `Remote` reads a new `as_of` only if no try of the old one can have taken effect. Otherwise it says that the outcome is unknown, which covers tokens, calls that the row has forgotten, and a leader of an earlier release. A drop gets a new `as_of` only for the shards that refuse the old one.
 
-**What to do.** Let such a call return before you lift the ban or start the consumer again.
+**Not taken.** To report every such outcome as unknown needs no row, but would fail the plain case, in which only the call itself has changed anything.
+The rule does not close [a call that was given up](closed-call-takes-effect.md), which arrives once and finds nothing changed.
 
-**Tests.** `TestKnownBugFailoverBansTwice` and `TestKnownBugFailoverDropsTwice`
+**Cost.** A ban or a drop writes one more row of up to 130 bytes. The rows are at most 512 in a shard, and earlier releases ignore them. No message's path has changed.
+
+**Tests.** `TestAFailoverBansOnce`, `TestAFailoverDropsOnce`, `TestACallThatTheInboxHasForgottenIsNotMadeAnew`, `TestAFailoverRevokesNoLaterToken` and `TestADropThatOneShardRefusesIsNotRepeatedInAnother`

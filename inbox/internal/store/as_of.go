@@ -41,13 +41,18 @@ func asOfFrom[Part any, P recordOf[Part]](owner [16]byte, parts ...*Part) AsOf {
 	return AsOf(base64.RawURLEncoding.EncodeToString(encode(&asOfRecord[Part, P]{owner, parts})))
 }
 
+func parseAsOf[Part any, P recordOf[Part]](asOf AsOf) (asOfRecord[Part, P], error) {
+	value, textErr := base64.RawURLEncoding.DecodeString(string(asOf))
+	record, err := decode[asOfRecord[Part, P]](value)
+	return record, cmp.Or(textErr, err)
+}
+
 func partsOf[Part any, P recordOf[Part]](asOf AsOf, owner [16]byte, count int) ([]*Part, error) {
 	if asOf == "" {
 		return make([]*Part, count), nil
 	}
-	value, textErr := base64.RawURLEncoding.DecodeString(string(asOf))
-	record, err := decode[asOfRecord[Part, P]](value)
-	if textErr != nil || err != nil || len(record.parts) != count || cmp.Or(record.parts...) == nil || asOfFrom[Part, P](owner, record.parts...) != asOf {
+	record, err := parseAsOf[Part, P](asOf)
+	if err != nil || len(record.parts) != count || cmp.Or(record.parts...) == nil || asOfFrom[Part, P](owner, record.parts...) != asOf {
 		return nil, errForeignAsOf
 	}
 	return record.parts, nil

@@ -186,8 +186,9 @@ func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *co
 		return nil, t.onceOnly(k, func() error {
 			var later runs[Place]
 			if t.isOutdated(c, past) {
-				return ErrOutdated
+				return t.refuseOutdated(t.dropCall(c, past))
 			} else if past != nil {
+				t.rememberCall(t.dropCall(c, past))
 				later = t.acked(c)
 				later.cut(1, past.acked)
 			}
