@@ -49,6 +49,8 @@ var resumptions = map[Resumption]string{Latest: "latest", WentBackSendReplies: "
 func (in *Inbox) Resume(ctx context.Context, how Resumption, asOf AsOf) error {
 	if resumptions[how] == "" {
 		return fmt.Errorf("%w: how must be latest, went_back_send or went_back_withdraw", errBadRequest)
+	} else if err := in.checkAlone(ctx); err != nil {
+		return err
 	}
 	return in.do(ctx, func(ctx context.Context) error { return in.store.Resume(ctx, how, asOf) })
 }

@@ -85,3 +85,23 @@ func TestARefusedRestoreHidesNoEarlierReleasesCopy(t *testing.T) {
 	m.runAll()
 	m.wantHeld(Copied)
 }
+
+func TestAnEarlierReleasesCopyIsHeldThoughNoTableDatesIt(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]InitOptions{"lone": {}, "replicas": {Peers: peerAddresses(3), Shards: 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMovingInbox(t, options)
+			m.sendRound()
+			m.stopAll()
+			asEarlierRelease(t, m, false)
+			m.exchange("original", "")
+			for _, p := range m.machines { // as cp -r does
+				check(os.CopyFS(filepath.Join(p.config.Dir, storeDir), os.DirFS(filepath.Join(p.config.Dir, "original"))))
+			}
+			m.runAll()
+			m.eventually("a hold", func() bool { return must(m.Status(m.ctx)).Held != nil })
+			m.wantHeld(Copied)
+		})
+	}
+}

@@ -31,6 +31,7 @@ func TestKnownBugOldCopyUntold(t *testing.T) {
 	}
 }
 
+// Neither can reach the other, and the address leads nowhere.
 func TestKnownBugEarlyBackupSplitsTheInbox(t *testing.T) {
 	m := newMovingInbox(t, InitOptions{})
 	early, dir := m.backUpAndStop(), t.TempDir()

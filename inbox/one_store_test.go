@@ -241,14 +241,51 @@ func TestARefilledMachineTakesNoMapOfAReplacedStore(t *testing.T) {
 	f.run(stray)
 	f.run(refilled)
 	f.settle()
-	f.eventually("the stray machine to be refused", func() bool {
-		return slices.ContainsFunc(must(stray.Replicas(f.ctx)).Problems, func(p Problem) bool {
-			return strings.Contains(p.What+p.Cause, refilled.peer) && strings.Contains(p.Cause, "refuses the other's map")
-		})
-	})
+	f.eventually("the stray machine to be refused", func() bool { return stray.blames(refilled, "refuses the other's map") })
 	if !must(refilled.settings().chart()).IsFirst() {
 		t.Error("it has taken the map")
 	}
+}
+
+func TestTwoMachinesThatMissedARestoreGiveAnEmptyOneNoMap(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "", "", "")
+	f.run(f.add(""))
+	f.run(f.add(""))
+	f.settle()
+	stale, present := f.members[1:3], []*member{f.members[0], f.members[3], f.members[4]}
+	for i, m := range stale {
+		f.stop(m)
+		f.remove(m)
+		f.await("one machine fewer", func(all Replication) bool { return all.Settled && len(all.Machines) == 4-i })
+	}
+	f.hush()
+	var backup bytes.Buffer
+	(&movingInbox{rig: &rig{Inbox: f.Inbox, ctx: f.ctx, config: present[0].settings()}}).backUpTo(&backup)
+	f.stop(present...)
+	f.restoreBeside(present, backup.Bytes())
+	f.runAll(present)
+	refilled := present[1]
+	f.stop(refilled)
+	moveAside(refilled.dir)
+	for _, m := range stale {
+		f.run(m)
+	}
+	f.run(refilled)
+	for _, m := range stale {
+		f.eventually("the empty machine to have heard its map", func() bool {
+			return !refilled.replicas.Chart().IsFirst() || m.blames(refilled, "runs as another peer")
+		})
+	}
+	if !refilled.replicas.Chart().IsFirst() {
+		t.Error("an empty machine has taken the replaced store's map")
+	}
+}
+
+func (m *member) blames(other *member, cause string) bool {
+	return slices.ContainsFunc(must(m.Replicas(m.Inbox.ctx)).Problems, func(p Problem) bool {
+		return strings.Contains(p.What+p.Cause, other.peer) && strings.Contains(p.Cause, cause)
+	})
 }
 
 func TestAGrownFolderReplacesAnEarlierMap(t *testing.T) {

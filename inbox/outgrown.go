@@ -2,13 +2,17 @@ package inbox
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,7 +23,8 @@ import (
 )
 
 // A machine that restores a lost folder from a backup of a lone inbox cannot know whether that has grown since.
-// So every peer tells each machine to which it has no link, at the port for sources, and such a lone inbox then stops.
+// So it does not resume while another answers at the inbox's address. And the peers tell whoever has that address, or the place
+// of a machine to which they have no link, at the port for sources. Such a lone inbox then stops.
 
 const (
 	// presumedFile is in a folder whose lone settings came from a backup. Its word is outgrownWord once a peer has spoken,
@@ -35,6 +40,9 @@ const (
 
 var errOutgrown = fmt.Errorf("this inbox has grown since the backup that its settings came from, and a peer is running: copy that one's folder here, "+
 	"and restore again; or to run alone, stop every peer for good and delete %s", presumedFile)
+
+var errNotAlone = fmt.Errorf("%w: another machine serves this inbox at its address, and this one would be a second inbox: "+
+	"stop the other for good, or if the inbox has grown, copy a peer's folder here", errBadRequest)
 
 // growthNotice is what a peer sends in place of a hello. Only the inbox's own machines know it.
 func (c Config) growthNotice() []byte {
@@ -90,8 +98,10 @@ func (in *Inbox) watchGrowth(c Config) {
 	if in.replicas != nil {
 		in.entitled = in.replicas.Linked()
 		in.working.Go(func() { in.followMap(c) })
+		in.working.Go(func() { in.tellAtAddress(c) })
 	} else if word, _ := c.readWord(presumedFile); word != "" { // checkPresumption has read it
 		entitled, end := context.WithCancelCause(context.Background())
+		in.growth.address = c.Address
 		var writing sync.Mutex
 		in.entitled, in.growth.heard = entitled, sync.OnceFunc(func() {
 			writing.Lock()
@@ -118,6 +128,8 @@ type growthWatch struct {
 	notice    []byte
 	heard     func()
 	listening sync.WaitGroup
+	address   string   // the inbox's, if its settings came from a backup
+	ownCalls  sync.Map // by its random first record, whether a call to that address has come back here
 }
 
 // hearsOfGrowth takes a connection's first record, and reports whether that or another's was the notice.
@@ -125,9 +137,49 @@ func (in *Inbox) hearsOfGrowth(record []byte) bool {
 	if subtle.ConstantTimeCompare(record, in.growth.notice) == 1 {
 		in.growth.heard()
 		return true
+	} else if in.growth.address != "" && in.growth.ownCalls.CompareAndSwap(string(record), false, true) {
+		return true
 	}
 	in.growth.listening.Wait()
 	return in.entitled.Err() != nil
+}
+
+// checkAlone calls the address of an inbox whose settings came from a backup. One that leads nowhere shows nothing, as behind NAT.
+func (in *Inbox) checkAlone(ctx context.Context) error {
+	if in.growth.address == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", in.growth.address)
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	conn, err := message.Handshake(ctx, raw, in.key)
+	if err != nil {
+		return nil
+	}
+	call := rand.Text()
+	in.growth.ownCalls.Store(call, false)
+	_, _ = io.WriteString(conn, call) // if that fails, the call has not come back
+	_, _ = io.Copy(io.Discard, conn)
+	if cameBack, _ := in.growth.ownCalls.LoadAndDelete(call); cameBack != true {
+		return errNotAlone
+	}
+	return nil
+}
+
+// tellAtAddress is for a lone inbox to which the address has been moved. Restored replicas may be a rehearsal beside the real inbox, until they serve a source.
+func (in *Inbox) tellAtAddress(c Config) {
+	for restored := exists(c.Dir, restoredFile); c.Address != "" && pause.For(in.ctx, tellEvery); {
+		chart, self := in.replicas.Chart(), in.replicas.Self()
+		isPeers := slices.ContainsFunc(chart.Addresses(), func(peer string) bool { return strings.EqualFold(c.placeOf(peer), c.Address) })
+		isFirst := !slices.ContainsFunc(chart.Members(), func(other int) bool { return other < self && in.replicas.Reaches(other) })
+		if !isPeers && (restored && in.metrics.receipts.Load() > 0 || !restored && isFirst) {
+			in.tellOfGrowth(c, c.Address)
+		}
+	}
 }
 
 func (in *Inbox) tellWhileMissed(c Config, number int) {

@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -33,4 +34,51 @@ func TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes(t *testing.T) {
 	wantRefusal(t, settingsIn(lost), "has grown")
 	check(os.Remove(filepath.Join(lost, presumedFile)))
 	check(must(Open(m.ctx, settingsIn(lost))).Close())
+}
+
+// grownAndRestored returns a stopped inbox that has grown, and the held inbox that its early backup makes on a new machine.
+func grownAndRestored(t *testing.T, address string) (*movingInbox, *rig) {
+	m := newMovingInbox(t, InitOptions{})
+	early, dir := m.backUpAndStop(), t.TempDir()
+	check(Grow(m.ctx, m.config.Dir, peerAddresses(3)))
+	check(Restore(m.ctx, Config{Dir: dir, Alone: true}, bytes.NewReader(early)))
+	c := settingsIn(dir)
+	c.Address = address
+	second := &rig{Inbox: must(Open(m.ctx, c)), t: t, ctx: m.ctx, config: c}
+	t.Cleanup(func() { _ = second.Close() })
+	return m, second
+}
+
+func TestAnEarlyBackupDoesNotResumeWhileAnotherMachineHasTheAddress(t *testing.T) {
+	t.Parallel()
+	address := testkit.ServerAddress()
+	m, second := grownAndRestored(t, address)
+	m.runAll()
+	peers := must(net.Listen("tcp", address))
+	go func() { _ = m.Serve(peers) }()
+	m.wantError(second.resumeAs(WentBackSendReplies), errNotAlone)
+	second.wantHeld(Restored)
+
+	m.stopAll()
+	_ = peers.Close() // unless its inbox has
+	own := must(net.Listen("tcp", address))
+	go func() { _ = second.Serve(own) }()
+	check(second.resumeAs(WentBackSendReplies))
+}
+
+func TestPeersStopALoneInboxToWhichTheAddressHasMoved(t *testing.T) {
+	t.Parallel()
+	address := testkit.ServerAddress()
+	m, second := grownAndRestored(t, address)
+	own, ended := must(net.Listen("tcp", address)), make(chan error, 1)
+	go func() { ended <- second.Serve(own) }()
+	m.config = settingsIn(m.config.Dir)
+	m.addMachines()
+	for _, p := range m.machines {
+		c := settingsIn(p.config.Dir)
+		c.Address = address
+		defer must(Open(m.ctx, c)).Close()
+	}
+	m.eventually("the lone inbox to stop", func() bool { return len(ended) > 0 })
+	m.wantError(<-ended, errOutgrown)
 }

@@ -24,7 +24,7 @@ A restore overwrites nothing, and a start makes no store.
 **Seal the count of syncs into each mark,** and hold if that is ahead. This was the plan. A mark has 64 bits that sources store, and they cannot hold a count, a seal and enough chance to differ between two histories.
 A busy store also outruns the count, so a source that returns an hour later shows nothing. A mark is now 24 random bits and a seal of 40, and the evidence is simply that the stream lacks it.
 The seal covers the shard's era, which `resume --went-back` draws anew, so history that has been given up does not count. It also covers the season of 91 days, and only two are tried, so no mark of a forgotten stream counts.
-At most 20 unknown marks a second are checked in each shard, so guessing a seal takes about 900 years. A flood of false marks can therefore put the evidence off, but cannot make any.
+The newest unknown mark of each hello is checked, and at most 20 others a second in each shard. So a flood of false marks hides no evidence, and one of 10,000 connections a second guesses a seal in about 20 months.
 
 **Take any horizon that is beyond the head.** One from another inbox, or a reporter's false one, would hold a sound store. The seal is an earlier item of the same shard, which a client that keeps each shard's last item ignores.
 

@@ -30,7 +30,7 @@ This also holds a lone store that replicas have replaced, replicas that a lone s
 
 **Give a spare a wholly new token.** `restore --alone` cannot tell a spare from a lost folder, whose services would be shut out. To accept the old token from a second file would have let it outlive the replacement of `api.token`. So the new token begins with the old one.
 
-**Let an empty machine remember its last store.** A machine that a restore has left out is emptied just so that it joins another. It now takes a map once two others offer it, since a shard that can fill it has two.
+**Let an empty machine remember its last store.** A machine that a restore has left out is emptied just so that it joins another. It now takes a map once two of its first peers that shared a shard offer it, since [a restore has reached one of those](bugs/every-copy-is-gone.md).
 
 **Delete the old map when a grown folder arrives.** That covers only `grow`. `restore` and `grow` now write their first map into the folder, so unpacking that over an old folder replaces any other.
 
@@ -46,6 +46,6 @@ This also holds a lone store that replicas have replaced, replicas that a lone s
 - A replicated commit writes 512 bytes to memory, which takes about 2 µs, and each piece of gossip grows by 17 bytes a shard.
 - A store that is put back after another has run in its place waits for all three replicas, as after a reboot.
 - A machine that has served as a lone inbox holds the replicas when it rejoins them, since they lack whatever it has confirmed.
-- A store that runs only on machines which have never met its successor's is not held. Two machines that both missed a restore can still give their map to an empty one, which `status` then names.
+- A store that runs only on machines which have never met its successor's is not held.
 
 `TestNoOrderOfTheRecipesTakesOneStoreForAnother` plays the recipes on four machines as processes, and kills inboxes and tools. `-recipe-seeds` plays more orders.

@@ -4,7 +4,10 @@ Status: partly fixed
 
 **Narrowed** by [holds](../holds.md). In a folder without settings, `restore` needs `--alone` or `--peers`, so a backup never decides the peers (`TestABackupNeverDecidesThePeers`). The peers' notice stays, against a stale script. 
 A machine also notes in its user's settings that its folder has peers, so it refuses `--alone` with a lone inbox's backup even after that whole folder is lost (`TestAMachineThatHasLostItsFolderRemembersThatItHadPeers`). If such a machine has served alone and then rejoins the replicas, [its count of syncs](../whose-store.md) holds them.
-Having the lone inbox call the published address was thought through, and not built. Only sources that know a peer's place come to it, and at that place a peer already tells it. A cut that stops the peer's call stops its own too.
+
+**The inbox's address decides.** We had argued that a call to that address adds nothing, since a peer already tells whoever has a peer's place. That overlooked an address which is no peer's place, and which the operator moves to the new machine.
+So the peers now tell whoever answers at the address too. Restored replicas do so only once they have given a receipt, or [a rehearsal](rehearsal-holds-the-real-inbox.md) could stop the real inbox.
+And `resume` is refused on a lone inbox whose settings came from a backup, while another machine answers at the address with the inbox's key or a later one. The inbox knows its own call by a random first record, so the other may be of any release. That also keeps a spare from being resumed beside its inbox.
 
 **Found by** the tester of backups, moves and upgrades, a model. Two machines of a grown inbox lost their folders, and restored the backup from before growing. Each ran as a lone inbox under the one key.
 
@@ -15,7 +18,8 @@ A peer that has no link to another connects to its port for sources, checks that
 At its first start it keeps sources waiting for 3 s, so that a peer which runs is heard before any receipt. At first only a grown inbox of three told, and only under the same key, as the tester of that fix, a model, found on five machines.
 Any other ignores that, or a retired machine could stop an inbox that has gone back to one. Refusing every restore away from the inbox's address would have stopped sound ones behind NAT.
 
-**What is left.** An empty machine with that backup has just what it would have if the inbox had never grown, and then it must serve. So it does while no peer runs and reaches it. Nothing that the machine has or hears tells the two cases apart, so we see no fix.
+**What is left.** An empty machine with that backup has just what it would have if the inbox had never grown. If no packet passes between it and a peer, it also hears the same. In that history it must serve on its operator's word, which it has had twice, as `--alone` and as `--went-back`. A further question would get the same answer in both histories.
+A new key at `grow` would keep away only the sources that have met the grown inbox, since a new source must accept the key in its address.
 
 **The argument, checked** by a model that did not write it. It holds for the machine: a source's later marks look just like those after any restore. Only the operator knows better.
 
@@ -27,8 +31,9 @@ So it would stop every such recovery script on the day that it is needed. A scri
 **Not built: joining in place of stopping.** The tester's script expects the two machines to become peers again, and so fails at their refusal. They would need the list of peers and `peers.key` over the port for sources.
 All that either side can show there is in the early backup. So whoever had that file could make a restored lone inbox join false peers, or be given the key that `grow` makes to shut earlier holders out.
 
-**Test.** `TestARestoreByHandAsksBeforeItTakesTheBackupsSettings`, `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
+**Test.** `TestARestoreByHandAsksBeforeItTakesTheBackupsSettings`, `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestAnEarlyBackupDoesNotResumeWhileAnotherMachineHasTheAddress` and `TestPeersStopALoneInboxToWhichTheAddressHasMoved` cover the address. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 
-**Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later.
+**Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later, and its `resume` takes up to 5 s more.
+If the address is no peer's place, one machine makes a connection to it each second. After a restore, each machine that has given a receipt does.
 
-**What a user can still meet.** On a new machine, a backup from before `inbox grow` that is restored with `--alone` and resumed serves as a second inbox while no peer reaches it. Make a new backup after growing.
+**What a user can still meet.** On a new machine, a backup from before `inbox grow` that is restored with `--alone` and resumed serves as a second inbox if no peer answers at the inbox's address as it resumes, and until a peer reaches it there or at a peer's place. Make a new backup after growing.

@@ -12,7 +12,8 @@ Every byte on the machine is the same in both, the anchors are the same files, a
 On Linux such a store is now held as a copy (`TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore`). With each of the six releases' programs, `tar` and `cp -a` are held, and an upgrade in place is not.
 A copy without its times, as by `cp -r`, is held if every table was born at least two seconds after the time that Pebble's manifest gives for it (`TestAnEarlierReleasesCopyWithoutItsTimesIsHeld`).
 We had refused that, since it also holds a trial upgrade on a plain copy, and an original on a file server whose clock is ahead. That costs one `resume --latest`, and a hold is now chosen over a possible wrong answer. The first start reads the manifest twice.
-A store that has no table yet, as in its first run, has nothing that dates it. The birth of its folder would have to be compared with the store's own clock, which lags and is rounded. `TestKnownBugEveryCopyIsGoneBeforeItsFirstTable` shows such a copy serving.
+A store with no table, or only new ones, has no such date. But a copy's files are written one after another, and an original's log is still written after a younger file. So a store without any such pair is held too (`TestAnEarlierReleasesCopyIsHeldThoughNoTableDatesIt`).
+Births are as coarse as the kernel's tick, so two files of one tick count as a pair only if they end further apart than a slow copy would take. A tool that copies in parallel and drops the times is still caught only by the tables.
 
 **When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
 A reply whose source was away leaves no trace anywhere.
@@ -36,12 +37,19 @@ And a third that restarts misses the loss of just its last write, if two that we
 `inbox.Connect` no longer calls them. A machine now also calls the peers' port at the inbox's `address` as it starts, unless its map has that very name. If the address leads to a present machine, the three learn of their removal within a round trip, and of the later counts of syncs (`TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress`).
 They do not wait for the answer, since the address may lead to no such port and every start would be slower. If the address has moved since their snapshots, or names one of them, they know of no other machine, and their disks are those of an inbox that has had a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`).
 
-**Two stale maps.** An empty machine [takes a map that two others offer](../whose-store.md). If it meets only two that have missed a restore, it takes the replaced store's (`TestKnownBugEveryCopyIsGoneFromTwoStaleMaps`). Keep such machines stopped until they have been emptied.
+**Two stale maps.** An empty machine took a map that any two others offered, even two that had missed a restore. It now needs two that are among the `peers` of its own settings, at those addresses, and that began a shard together.
+A restore begins only with two replicas of each shard, so one of such a pair has been restored (`TestTwoMachinesThatMissedARestoreGiveAnEmptyOneNoMap`). The cost is that an empty machine without `peers.map` waits for a copy of that file, if no such pair is left.
 
 **All pairs, checked again** by a model that had seen none of this code. The snapshots and the unseen two hold. The copy without its times does not.
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
 So a program can tell such a copy once the store has a table, as it now does.
 
-**The evidence has limits.** A shard [checks only 20 unknown marks a second](../holds.md), so a flood of false ones can put a hold off. After a return that nothing has noticed, a lost mark equals its successor once in 2^24, and that loss goes untold. No test shows these two.
+**A flood of false marks** could put a hold off, since a shard checked only 20 unknown marks a second. The newest unknown mark of each hello is now checked outside that limit (`TestAFloodOfFalseMarksPutsOffNoHold`).
+A guess then costs a stranger a connection. At 10,000 a second, a false hold takes about 20 months where it took 900 years.
 
-**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, or new ones start on a plain copy of an earlier release's store that has no table yet, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.
+**Replies that nothing names.** Take two histories from one backup, in one of which a reply is posted to a source that is away. Then the machines are lost. The backup and the source are the same in both, so no program can name that reply (`TestKnownBugEveryCopyIsGone`). Every source is told the dates between which the inbox went back, and the service gets its unacknowledged messages again.
+If only the store is lost, a list of replies elsewhere on the machine could name them. That stays unbuilt by choice: it would show who was answered and when, outside all that erasing covers, and would cost each reply a sync.
+
+**The evidence has a limit.** After a return that nothing has noticed, a lost mark equals its successor once in 2^24, and that loss goes untold. No test shows that.
+
+**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.

@@ -174,3 +174,25 @@ func TestALaterMarkHoldsACopyFromBeforeTheUpgrade(t *testing.T) {
 	p := start(t, &memory{rows: earlier}, roomy)
 	p.want("a hello", p.hello(s).Refusal, message.ErrBusy)
 }
+
+func TestAFloodOfFalseMarksPutsOffNoHold(t *testing.T) {
+	t.Parallel()
+	db := newMemory()
+	p, honest := start(t, db, roomy), newSource(1)
+	p.send(honest, []byte("kept"))
+	snapshot := db.copy()
+	p.send(honest, []byte("lost"))
+	old := newMemory()
+	old.rows = snapshot
+	p = start(t, old, roomy)
+	stranger := &source{id: newSource(2).id}
+	for count := range uint64(message.MaxMarks) {
+		stranger.marks = stranger.marks.With(message.SetOf(message.Mark{Count: 1 + count, Random: [8]byte{1}}))
+	}
+	for range 2 * sealChecksAtOnce / message.MaxMarks {
+		p.hello(stranger)
+	}
+	if p.hello(honest); p.status().Held == nil {
+		t.Error("the store serves on, although a source has shown that it is old")
+	}
+}

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"crypto/subtle"
+	"slices"
 	"time"
 
 	"lanternpost/internal/message"
@@ -14,7 +16,7 @@ import (
 const (
 	markSalt   = 3
 	markSeason = 91 * 24 * time.Hour
-	// A guess at a seal is right once in 2^39, so at this rate a stranger needs about 900 years.
+	// A guess at a seal is right once in 2^39. Each connection's newest mark is checked, so that no flood hides it, and further ones at this rate.
 	sealChecksPerSecond, sealChecksAtOnce = 20, 1000
 )
 
@@ -29,9 +31,13 @@ func (t *txn) sealed(s *stream, mark message.Mark, season uint64) message.Mark {
 
 // provesGoingBack reports whether a batch shows a sealed mark that the stream lacks.
 func (s *shard) provesGoingBack(t *txn, stream *stream, batch Batch) bool {
-	for mark := range batch.Shown.Without(oldMarkAlone).All() {
-		if stream.Marks.hasDropped(mark) || t.hasMark(stream, mark) || !s.sealChecks.Allow() {
-			continue
+	lacking := slices.DeleteFunc(slices.Collect(batch.Shown.Without(oldMarkAlone).All()), func(mark message.Mark) bool {
+		return stream.Marks.hasDropped(mark) || t.hasMark(stream, mark)
+	})
+	slices.SortFunc(lacking, func(a, b message.Mark) int { return cmp.Compare(b.Count, a.Count) })
+	for i, mark := range lacking {
+		if i > 0 && !s.sealChecks.Allow() {
+			break
 		}
 		for _, season := range []uint64{t.season(), t.season() - 1} {
 			if sealed := t.sealed(stream, mark, season); subtle.ConstantTimeCompare(sealed.Random[:], mark.Random[:]) == 1 {

@@ -12,7 +12,7 @@ import (
 
 // NoteEarlierCopy is proof.NoteEarlierCopy for the folder anchored, whose database is in dir. It must come before that is opened.
 func NoteEarlierCopy(anchored, dir string) error {
-	return proof.NoteEarlierCopy(anchored, func() map[string]time.Time { return datesOfTables(dir) })
+	return proof.NoteEarlierCopy(anchored, dir, func() map[string]time.Time { return datesOfTables(dir) })
 }
 
 // datesOfTables returns when Pebble made each table, by its path. A database that does not open has none.

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store/embedded"
+	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/raftlog"
 )
@@ -88,11 +89,25 @@ func (c Chart) hasPlaceFor(group int, replica core.Identity) bool {
 	return group < len(c.Disks) && len(replica.Drawn()) > 0 && !replica.Excludes(core.Identity{Bound: true, Origin: replica.Origin, Founders: c.Disks[group]})
 }
 
+// removedTogether returns the numbers of removed machines by their addresses, unless those have been used again. One alone could do nothing.
+func (c Chart) removedTogether() map[string]int {
+	removed := map[string]int{}
+	for number, machine := range c.Machines {
+		if _, used := c.Find(machine.Address); !used {
+			removed[machine.Address] = number
+		}
+	}
+	if len(removed) < 2 {
+		return nil
+	}
+	return removed
+}
+
 // fromFirstShard stands for a machine's number where a chart was read from the store itself.
 const fromFirstShard = -1
 
-// belongs reports whether a chart is that of this machine's store. A machine that holds nothing waits until two others
-// offer the same store's, since one alone may have missed a restore. Its caller holds h.learning.
+// belongs reports whether a chart is that of this machine's store. A machine that holds nothing waits until two that began a shard
+// under its own settings offer the same store's, since a restore can leave out one of those and any other machine. Its caller holds h.learning.
 func (h *Host) belongs(theirs Chart, from int) bool {
 	own := h.Chart()
 	if theirs.terms() != own.terms() || len(theirs.Machines) <= h.config.Self && theirs.Version >= own.Version {
@@ -102,6 +117,14 @@ func (h *Host) belongs(theirs Chart, from int) bool {
 	} else if shown, refuted := h.holdings().Judge(theirs); shown || refuted || from == fromFirstShard {
 		return !refuted
 	}
+	if from >= min(own.Founders, len(theirs.Machines)) || theirs.Machines[from].Address != own.Machines[from].Address {
+		return false
+	}
 	h.offers[from] = &theirs
-	return slices.ContainsFunc(h.offers[:], func(other *Chart) bool { return other != nil && other != &theirs && other.NamesSameStore(theirs) })
+	agrees := func(other int) bool {
+		return other != from && h.offers[other] != nil && h.offers[other].NamesSameStore(theirs)
+	}
+	return slices.ContainsFunc(own.First, func(seats plan.Seats) bool {
+		return slices.Contains(seats[:], from) && slices.ContainsFunc(seats[:], agrees)
+	})
 }

@@ -11,13 +11,15 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-func TestAMachineThatHoldsNothingTakesAMapOnlyFromTwoOthers(t *testing.T) {
+func TestAMachineThatHoldsNothingTakesAMapOnlyFromTwoOfItsFirstPeers(t *testing.T) {
 	h := listener(Config{Chart: firstChart, Files: vfs.NewMem()})
+	elsewhere := later(3, 7)
+	elsewhere.Machines[2].Address = "left-out:1"
 	for i, offer := range []struct {
 		from  int
 		chart Chart
 		taken bool
-	}{{1, later(2, 7), false}, {1, later(3, 7), false}, {2, later(9, 8), false}, {3, later(3, 7), true}} {
+	}{{1, later(2, 7), false}, {1, later(3, 7), false}, {2, later(9, 8), false}, {3, later(3, 7), false}, {2, elsewhere, false}, {2, later(3, 7), true}} {
 		if h.hear(testkit.Must(json.Marshal(gossip{From: offer.from, Chart: offer.chart.Encode()}))) != offer.taken || h.Chart().IsFirst() == offer.taken {
 			t.Errorf("after offer %d it has version %d", i, h.Map().Version)
 		}

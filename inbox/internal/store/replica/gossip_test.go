@@ -33,7 +33,7 @@ func later(version, origin uint64, roll ...uint64) Chart {
 func tellOfAMove(h *Host, chart Chart, notice core.Notice) bool {
 	tellers := []int{1}
 	if h.Chart().IsFirst() {
-		tellers = []int{1, 3}
+		tellers = []int{1, 2}
 	}
 	for _, from := range tellers {
 		h.hear(testkit.Must(json.Marshal(gossip{From: from, Chart: chart.Encode(), Notices: map[int]core.Notice{1: notice}})))
