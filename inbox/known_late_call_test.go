@@ -3,8 +3,10 @@
 package inbox
 
 import (
+	"bytes"
 	"context"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -33,5 +35,38 @@ func TestKnownBugServiceActsTwice(t *testing.T) {
 	}
 	if actions > 1 {
 		t.Errorf("the service has acted %d times", actions)
+	}
+}
+
+func TestKnownBugClosedCallTakesEffectAfterItsDeadline(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	source := r.source()
+	check(r.send(source, "tip"))
+	deadline := time.Now().Add(2 * time.Second)
+	deliver := r.giveUp(func(ctx context.Context, far *Remote) error {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		_, err := far.Reply(ctx, source.State().ID(), []byte("Come at six."), "six")
+		return err
+	})
+	time.Sleep(time.Until(deadline) + time.Second)
+	if deliver(); r.summary(source.State().ID()).Replies > 0 {
+		t.Error("the call has saved its reply after its deadline")
+	}
+}
+
+func TestKnownBugServiceActsTwiceBesideAReadableOldStore(t *testing.T) {
+	m := newMovingInbox(t, InitOptions{})
+	check(m.send(m.source(), "pay"))
+	var backup bytes.Buffer
+	m.backUpTo(&backup)
+	must(m.Next(m.ctx, "desk", Step{Ack: Refs(must(m.Next(m.ctx, "desk", Step{})))}))
+	m.stopAll()
+	m.exchange("store.old", "")
+	m.restoreAll(backup.Bytes())
+	m.runAsFound()
+	check(m.resumeAs(WentBackSendReplies))
+	if len(must(m.Next(m.ctx, "desk", Step{}))) > 0 {
+		t.Error("the service gets a message again whose acknowledgement the old store has")
 	}
 }

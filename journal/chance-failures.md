@@ -146,6 +146,7 @@ Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363f
 | `TestProxy/isolation` saw two exits | The product [took its own pause for a silence](bugs/own-pause-accuses.md). | Mended. |
 | `TestRelaysComeChangeAndGo` heard one authority | Probably the product, which [gave slow authorities too little time](bugs/slow-authorities-called-silent.md). | Mended, though the failure itself was not seen again. |
 | `TestCircuitsOutliveEntriesThatDieForGood` failed on many seeds | The product [asked no other relay](bugs/unlisted-entries-delay-a-move.md). | Mended. |
-| `TestUploadsUnderWayHideNoLostFile` met a loss, and later hung | The test made its backup once the uploads had connected, so a late welcome could give one a mark that the restore took. Our first guess was its sleep of 2 s, and a gate in its place turned the failure into a hang. | It waits for the welcomes. With those delayed by up to 60 ms, 59 of 200 runs failed before, and none after. Nobody else has checked this change. |
+| `TestUploadsUnderWayHideNoLostFile` met a loss, and later hung | The test made its backup once the uploads had connected, so a late welcome could give one a mark that the restore took. Our first guess was its sleep of 2 s, and a gate in its place turned the failure into a hang. | It waits for the welcomes. With those delayed by up to 60 ms, 59 of 200 runs failed before, and none after. [Another model has checked that](tests-replaced-after-67f89e29.md). |
+| A test binary died twice in Pebble's reclaiming, on a missing file | Probably another failure, which this one hid. Three rigs arranged to close their inbox only after it listened and had resumed. If one of those steps panicked, the test's folder was removed under the open store, whose next erasing ended the process before the first panic was printed. | They arrange it at once. Taking the port by hand gave just that crash, with no word of the port. The first failures themselves left no trace. |
 
 `TestExitProcessKeepsToItsMemoryUnderHostileClients` passed 24 of 24 runs, four at a time on two shared cores, so its failure is still not traced.

@@ -48,4 +48,6 @@ All six pass. The last two tests are themselves newer than 67f89e29.
 - Four more known-bug tests became ordinary, and demand no less: `TestAnEarlierReleasesCopyWithoutItsTimesIsHeld`, `TestATextThatARivalStoreHasInAnEarlyPlaceIsNotCalledLost`, `TestAReturningDiskKeepsALastWriteThatASnapshotLost` and `TestAnEmptyReplicaThatGoesBackPastAPowerCutCausesNoHold`. `TestKnownBugNeedlessHold` now shows the case that is left.
 - `TestOnlyAnEnvelopesReaderCanProveIt`, `TestARotationErasesWhatKilledOnesLeft` and the manual's tests of a spare folder and of replicas demand more.
 - `TestUploadsUnderWayHideNoLostFile` holds its redial until the uploads end, where it slept for 2 s.
+  Since 39660706 it also waits for the uploads' welcomes before its backup, where it waited for their connections. A second reader, a model that wrote neither, finds it as strict: no assertion has changed, and the bug needs uploads whose marks the backup has, which is now certain.
+  With an upload's marks made to replace all of its stream's, it fails in 20 of 20 runs. A welcome that the restore takes is left to `TestEveryFileThatWasCalledSavedIsThereOrToldLost`.
 - The simulators, the model of moves, the other rigs and the additions' patches only gained faults, mutants or fields, or follow a changed signature or format.

@@ -44,10 +44,11 @@ func (d *desk) start(dir string) {
 	if copied, _ := proof.IsCopy(store); !copied {
 		_ = proof.Anchor(store) // an earlier release's unpacked files stand for the originals, and a new folder has none
 	}
-	in, listener := testkit.Must(inbox.Open(d.t.Context(), inbox.Config{Dir: dir, Quota: d.quota})), testkit.Must(net.Listen("tcp", d.place))
+	in := testkit.Must(inbox.Open(d.t.Context(), inbox.Config{Dir: dir, Quota: d.quota}))
+	d.t.Cleanup(func() { in.Close() }) // at once, or a failure below has the folder removed under the store, whose panic hides that failure
+	listener := testkit.Must(net.Listen("tcp", d.place))
 	testkit.Must(0, inboxtest.GoOn(d.t.Context(), in))
 	testkit.StartServing(listener, in.Serve)
-	d.t.Cleanup(func() { in.Close() })
 	d.Inbox, d.dir = in, dir
 }
 

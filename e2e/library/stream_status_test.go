@@ -44,9 +44,9 @@ func TestWatchersHearOfAnOutageThatTheCircuitOutlasts(t *testing.T) {
 func TestAnIdleStreamsWatcherHearsThatItsInboxIsDown(t *testing.T) {
 	config, place := inbox.Config{Dir: t.TempDir()}, testkit.ServerAddress()
 	start := func() *inbox.Inbox {
-		in, listener := testkit.Must(inbox.Open(t.Context(), config)), testkit.Must(net.Listen("tcp", place))
-		testkit.StartServing(listener, in.Serve)
+		in := testkit.Must(inbox.Open(t.Context(), config))
 		t.Cleanup(func() { in.Close() })
+		testkit.StartServing(testkit.Must(net.Listen("tcp", place)), in.Serve)
 		return in
 	}
 	first := start()

@@ -93,10 +93,11 @@ func (n *newsroom) start() {
 func (n *newsroom) restart() { n.stop(); n.start() }
 
 func (n *newsroom) startInbox(dir string) {
-	in, listener := testkit.Must(inbox.Open(n.Context(), inbox.Config{Dir: dir})), testkit.Must(net.Listen("tcp", n.place))
+	in := testkit.Must(inbox.Open(n.Context(), inbox.Config{Dir: dir}))
+	n.Cleanup(func() { _ = in.Close() })
+	listener := testkit.Must(net.Listen("tcp", n.place))
 	testkit.Must(0, inboxtest.GoOn(n.Context(), in))
 	testkit.StartServing(listener, in.Serve)
-	n.Cleanup(func() { _ = in.Close() })
 	n.inbox, n.dir = in, dir
 }
 

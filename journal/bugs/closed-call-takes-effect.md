@@ -49,4 +49,7 @@ A machine of an earlier release is not asked. Outside Linux, the reporters' port
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: the inbox could ask the caller once more, but a caller can give up just after any answer, so some last step always looks the same in both.
 
+**Checked again** by a model that wrote none of this. The proof covers a caller that may give up at any moment. One that gives up only at a deadline could send that along, and the inbox could refuse the call from then on (`TestKnownBugClosedCallTakesEffectAfterItsDeadline`).
+That needs the deadline by the clock of the machine that is called, and so a reading of that clock before the call. It is not built, and so this is listed as a bug.
+
 **What a user can still meet.** A call that was given up, and that nothing has followed, still takes effect if a tunnel delivers it late. Repeat the call, or withdraw a reply by its key.

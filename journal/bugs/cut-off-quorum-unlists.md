@@ -52,4 +52,6 @@ The authorities and every entry that they reach hear the same in both, and dead 
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: no packet from the far side arrives in either history, a dead relay must be unlisted, and a live one should stay.
 
+**Checked again** by a model that wrote none of this. It holds, since a wait of any length only moves the wrong answer from the live relays to the dead ones.
+
 **What a user can still meet.** Relays beyond a cut that nothing crosses look dead, and are unlisted until it ends if they have at most half of the capacity.

@@ -25,4 +25,7 @@ Since [holds](../holds.md), the first source that shows a mark of the dropped co
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds at the start, since the count in the user's settings lags by up to 10 s and is not synced, so it need not have the dropped commit even on another disk.
 
+**Checked again** by a model that wrote none of this. The proof covers a machine with one disk. Where the user's settings are on another, the lag is a choice: a count that was synced there before each receipt would hold the inbox (`TestKnownBugDroppedWriteBesideASecondDisk`).
+It would add a sync to every commit, and its file's time would date each message. So this is listed as a bug.
+
 **What a user can still meet.** If a lone inbox's disk drops a write that it had confirmed, and the power fails, the inbox starts without those messages, and is held once their source connects. Use a disk that honours syncs, or replicas.

@@ -13,4 +13,4 @@ A tester of this fix, a model, found that the new beginning got a new timeout, a
 
 **Cost.** Under a masthead, a letter on a warm line waits one more round trip, and an upload asks every 10 to 20 s. A script needs `--accept-overdue` to send under an overdue masthead.
 
-**Test.** `TestAWaitThatBeginsAgainGetsNoNewTimeout`, `TestASendFetchesNoReplyThatWaits`, `TestALetterThatWasWrittenOfflineDoesNotLeaveForARevokedKey`, `TestALetterStopsLeavingAfterAMinuteWithoutWordOnTheReporters`, `TestNothingLeavesUnderAnOverdueMastheadUntilItsSenderAgrees`, `TestThePageAsksBeforeALetterLeavesUnderAnOverdueMasthead`
+**Test.** `TestAWaitThatBeginsAgainGetsNoNewTimeout`, `TestASendFetchesNoReplyThatWaits`, `TestAnUploadStopsForARevokedKeyAlthoughTheDiskIsFull`, `TestALetterThatWasWrittenOfflineDoesNotLeaveForARevokedKey`, `TestALetterStopsLeavingAfterAMinuteWithoutWordOnTheReporters`, `TestNothingLeavesUnderAnOverdueMastheadUntilItsSenderAgrees`, `TestThePageAsksBeforeALetterLeavesUnderAnOverdueMasthead`

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** One more sync for a sweep that finds a leftover.
 
-**Test.** `TestACopyStaysUntilItsRecordIsSurelyGone`, `TestACancelWithoutRoomIsFinishedLater`
+**Test.** `TestACopyStaysUntilItsRecordIsSurelyGone`, `TestACancelWithoutRoomIsFinishedLater`, `TestASealedFileThatDoesNotFitTwiceGivesItsRoomBack`

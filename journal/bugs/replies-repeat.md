@@ -19,3 +19,5 @@ The same holds for the page, and for a reply whose ID an earlier release did not
 **Tried, and not kept.** A call that found another one receiving left the replies to that one. `replies` beside a waiting command then said "No new replies" without having looked. So a call now waits for its turn, and says so.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: the note and the showing are two steps in either order, and neither a terminal nor a page that has gone blank can say afterwards what it showed.
+
+**Checked again** by a model that wrote none of this. It holds. Only an output that can be read back could settle it, and for an app's own, `Has` does.

@@ -59,3 +59,5 @@ A process that is killed, or that stops before the others, still lacks the last 
 
 **Why a readable old store is not used.** An acknowledgement says that the service has acted and has posted its replies, and the restore has taken those replies. Giving the message again is what makes the service post them again, so carrying the acknowledgement over would turn a repeat that the `id` shows into a reply that never comes.
 To carry over only those with no lost reply is what 8a2e8abd did. It cannot cover a message that was saved after the backup and has been deleted, since the old store no longer says whether the service acted on it. So every service would still need the `id`, and one that goes by it gains nothing.
+
+**Checked again** by a model that wrote none of this. That is a reason for a choice, and no proof. A message that both the backup and the old store have, with an acknowledgement and no lost reply, need not come again (`TestKnownBugServiceActsTwiceBesideAReadableOldStore`). So this is listed as a bug.
