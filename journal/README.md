@@ -133,6 +133,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [A store goes on beside a damaged table](damaged-tables.md)
 - [Replicating the store](replication.md)
 - [What replicas cost](cheap-replicas.md)
+- [Where a forwarded message's time goes](time-of-a-message.md)
 - [When replicas batch, and whom their news wakes](the-beat.md)
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)
 - [Moving a seat to another machine](moving-seats.md)
