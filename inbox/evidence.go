@@ -29,6 +29,7 @@ const maxCount = 1 << 62
 type syncCounts struct {
 	memory, lasting *proof.File
 	leaps           chan struct{} // holds a value once a count has begun a new era
+	forgotten       bool          // memory had none at the start, as after a reboot
 
 	mu     sync.Mutex
 	counts [store.MaxShards]uint64
@@ -56,6 +57,7 @@ func (c Config) openCounts() *syncCounts {
 	if !c.withoutTokens || !c.isReplicated() {
 		dir, err := proof.MemoryDir(name)
 		counts.memory = counts.open(c.Logger, filepath.Join(dir, "syncs"), err)
+		counts.forgotten = counts.counts == [store.MaxShards]uint64{}
 	}
 	dir, err := secondFolder()
 	counts.lasting = counts.open(c.Logger, filepath.Join(dir, name+".syncs"), err)

@@ -13,10 +13,6 @@ import (
 const (
 	// No copy takes a disk's last part in freePart, unless the whole inbox would still fit there roomyFactor times.
 	freePart, roomyFactor = 5, 10
-	// workingRoom is what a store keeps free besides its reserve, for a log at its longest and for rewriting its tables.
-	workingRoom = 300 << 20
-	// copyOverhead is what even an empty replica comes to take, for its ballast and its log.
-	copyOverhead = 32 << 20
 )
 
 // viewOf turns what the machines have said into what the planner needs.
@@ -32,10 +28,10 @@ func (in *Inbox) viewOf(_ context.Context, outlook replica.Outlook) plan.View {
 		for _, other := range outlook.Machines {
 			target.Rest = max(target.Rest, other.Rests[number])
 		}
-		view.Reports[number], view.Targets[number] = plan.Report{Unheard: report.Silence, Full: spare < copyOverhead, Speed: report.Speed}, target
+		view.Reports[number], view.Targets[number] = plan.Report{Unheard: report.Silence, Full: spare < replica.CopyOverhead, Speed: report.Speed}, target
 	}
 	for number, status := range outlook.Shards {
-		shard := plan.Shard{Stalled: outlook.Stalls[number], Bytes: sizes[number] + copyOverhead, Unsettled: !status.Settled}
+		shard := plan.Shard{Stalled: outlook.Stalls[number], Bytes: sizes[number] + replica.CopyOverhead, Unsettled: !status.Settled}
 		for seat, r := range status.Replicas {
 			shard.Seats[seat], shard.Current[seat] = r.Machine, r.Phase == core.Current
 			shard.Stopped[seat] = r.Phase == core.Halted || r.Phase == core.Unreachable
@@ -77,7 +73,7 @@ func spareBytes(disk replica.Report, stored int64) int64 {
 		return math.MaxInt64
 	}
 	reserve := cmp.Or(disk.Reserve, defaultReserve)
-	return int64(disk.Total-disk.Used) - max(min(int64(disk.Total/freePart), roomyFactor*stored+2*reserve), reserve+workingRoom)
+	return int64(disk.Total-disk.Used) - max(min(int64(disk.Total/freePart), roomyFactor*stored+2*reserve), reserve+replica.WorkingRoom)
 }
 
 // owedBytes returns what a machine's replicas have yet to take, since its disk was measured.
@@ -90,7 +86,7 @@ func owedBytes(outlook replica.Outlook, sizes []int64, number int) (owed int64) 
 			case begun:
 				owed += max(0, sizes[shard]-has)
 			default:
-				owed += sizes[shard] + copyOverhead
+				owed += sizes[shard] + replica.CopyOverhead
 			}
 		}
 	}

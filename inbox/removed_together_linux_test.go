@@ -3,6 +3,7 @@ package inbox
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"os"
@@ -14,6 +15,9 @@ import (
 
 	"lanternpost/inbox/internal/store/replica"
 	"lanternpost/internal/base/accept"
+	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/proof"
+	"lanternpost/internal/message"
 	"lanternpost/internal/testkit"
 )
 
@@ -60,9 +64,9 @@ func TestARehearsedRestoreTellsTheRealInboxNothing(t *testing.T) {
 	}
 }
 
-func TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, "", "", "")
+// removedFleet returns three present machines, and the settings of three removed ones that have gone back to snapshots.
+func removedFleet(t *testing.T) (f *fleet, removed []Config) {
+	f = newFleet(t, "", "", "")
 	f.hush()
 	old := slices.Clone(f.members)
 	f.stop(old...)
@@ -74,28 +78,70 @@ func TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress(t *t
 	for range 3 {
 		f.run(f.add(""))
 	}
-	heir := f.members[3]
-	f.Inbox = heir.Inbox
+	f.Inbox = f.members[3].Inbox
 	f.remove(old...)
 	for _, m := range old {
 		f.wantRemoved(m)
 	}
-
-	var again []*Inbox
 	for i, m := range old {
 		(&movingInbox{rig: &rig{Inbox: m.Inbox, config: m.settings()}}).changeMachine()
 		for shard := range fleetShards {
 			check(os.MkdirAll(filepath.Join(m.settings().shardDir(shard), "replica", "state"), 0o700))
 		}
 		snapshots[i]()
-		publishAt(t, m.peer, heir.peer, func() {})
+		for shard := range fleetShards { // which a snapshot of the disk has, and their erasing has taken
+			check(proof.Anchor(filepath.Join(m.settings().shardDir(shard), "replica")))
+		}
 		c := m.settings()
 		c.Address, c.Peer = "127.0.0.2:1", ""
+		removed = append(removed, c)
+	}
+	return f, removed
+}
+
+// wantToLearnOfRemoval fails if the machines confirm a write first, unless they may.
+func (f *fleet) wantToLearnOfRemoval(removed []Config, mayServe bool) {
+	var again []*Inbox
+	for _, c := range removed {
 		again = append(again, must(Open(f.ctx, c)))
-		defer again[i].Close()
+		defer again[len(again)-1].Close()
 	}
 	for _, in := range again {
-		testkit.Eventually(t, "its removal", func() bool { return in.entitled.Err() != nil })
+		testkit.Eventually(f.t, "its removal", func() bool {
+			if _, err := in.AddToken(in.entitled, "alice", false); err == nil && !mayServe {
+				f.t.Fatal("three removed machines confirm a write")
+			}
+			return in.entitled.Err() != nil
+		})
 		f.wantError(context.Cause(in.entitled), replica.ErrRemoved)
 	}
+}
+
+func answerOnceAsAStranger(address string) {
+	config := must(message.ServerTLS(keys.Generate()))
+	config.NextProtos = nil
+	listener := must(tls.Listen("tcp", address, config))
+	defer listener.Close()
+	conn := must(listener.Accept())
+	defer conn.Close()
+	_, _ = io.Copy(io.Discard, conn) // the handshake fails
+}
+
+func TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress(t *testing.T) {
+	t.Parallel()
+	f, removed := removedFleet(t)
+	for _, m := range f.members[:3] {
+		answerOnceAsAStranger(m.peer) // so that the present machines call there no more
+		publishAt(t, m.peer, f.members[3].peer, func() {})
+	}
+	f.wantToLearnOfRemoval(removed, true)
+}
+
+func TestRemovedMachinesThatBootFromSnapshotsAreToldBeforeTheyServe(t *testing.T) {
+	t.Parallel()
+	f, removed := removedFleet(t)
+	for i := range removed {
+		removed[i].withoutTokens = false
+	}
+	f.wantToLearnOfRemoval(removed, false)
 }

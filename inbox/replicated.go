@@ -273,7 +273,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if err != nil {
 		return none, err
 	}
-	listener := newPeerListener(first)
+	listener, hasRun := newPeerListener(first), exists(c.Dir, peerFile)
 	tokens, err := c.tokenDir(key, self)
 	if err == nil {
 		err = c.keepPeer(self)
@@ -295,7 +295,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 		c.Logger.Warn("peers has an address that is not one of the inbox's machines, which only `lanternpost inbox peer` changes")
 	}
 	counts := c.openCounts()
-	own.Counts, own.Published = counts, c.published(chart.Map, self)
+	own.Counts, own.Published, own.Rebooted = counts, c.published(chart.Map, self), hasRun && counts.forgotten
 	host, replicas, err := machine.Start(own)
 	if err != nil {
 		return none, errors.Join(err, counts.close())

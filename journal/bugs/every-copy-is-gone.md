@@ -35,7 +35,10 @@ And a third that restarts misses the loss of just its last write, if two that we
 
 **Removed machines.** A tester of moves, a model, removed three machines and then booted all three from snapshots of their whole disks. They knew only each other, and served as a second inbox until a source's mark held them.
 `inbox.Connect` no longer calls them. A machine now also calls the peers' port at the inbox's `address` as it starts, unless its map has that very name. If the address leads to a present machine, the three learn of their removal within a round trip, and of the later counts of syncs (`TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress`).
-They do not wait for the answer, since the address may lead to no such port and every start would be slower. If the address has moved since their snapshots, or names one of them, they know of no other machine, and their disks are those of an inbox that has had a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`).
+That left an address which has moved since their snapshots, or names one of them. But such machines must have their old addresses to find each other. So once two machines have been removed, one present machine calls those addresses each second.
+And a machine that has rebooted makes no link for 3 s, unless one calls it that has no such doubt. Without either part, `TestRemovedMachinesThatBootFromSnapshotsAreToldBeforeTheyServe` sees a write confirmed.
+It costs 3 s after a power cut of all machines, and up to a second after the first machine's own reboot. The calls never end, since a snapshot has no age limit, but an address that answers with another key is left until the caller restarts.
+If no packet passes between the removed and the present, or `peers.key` has been replaced since, all that the removed have and hear is as after a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`). Machines that come back with their memory do not wait, and can serve for the second until the call.
 
 **Two stale maps.** An empty machine took a map that any two others offered, even two that had missed a restore. It now needs two that are among the `peers` of its own settings, at those addresses, and that began a shard together.
 A restore begins only with two replicas of each shard, so one of such a pair has been restored (`TestTwoMachinesThatMissedARestoreGiveAnEmptyOneNoMap`). The cost is that an empty machine without `peers.map` waits for a copy of that file, if no such pair is left.
@@ -52,4 +55,4 @@ If only the store is lost, a list of replies elsewhere on the machine could name
 
 **The evidence has a limit.** After a return that nothing has noticed, a lost mark equals its successor once in 2^24, and that loss goes untold. No test shows that.
 
-**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and reach no present one, go back to snapshots, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.
+**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and are cut off from the present ones, go back to snapshots, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.

@@ -17,6 +17,8 @@ Status: fixed
 
 At first no emptied replica began while another on its machine was waiting. A tester, a model, found that after a second machine's death the first to begin kept all others halted, so that `resume --without` failed. The room that others have yet to take is now counted instead (`TestEmptiedReplicasBeginOnceTheirShardsHaveLostAnother`).
 
+The same tester saw by reading that an emptied replica began with 64 MiB to spare, less than its log and one rewriting take, so that it could fill the disk and halt its neighbours again. It now needs the planner's own margin, which is the reserve and 300 MB.
+
 A higher floor for followers, or more ballast, was considered. A snapshot brings additions and deletions in the order of their keys, so no fixed amount of room always suffices to reach the deletions.
 
 **Cost.** An emptied replica is copied whole, and counts as its shard's one bad disk meanwhile. With three machines, a replica whose shard still does not fit keeps what is deleted for up to `heal_after`. After that its old copy is gone, even if another program has filled the disk, and the shard has two until there is room.

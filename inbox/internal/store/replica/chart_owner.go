@@ -89,6 +89,20 @@ func (c Chart) hasPlaceFor(group int, replica core.Identity) bool {
 	return group < len(c.Disks) && len(replica.Drawn()) > 0 && !replica.Excludes(core.Identity{Bound: true, Origin: replica.Origin, Founders: c.Disks[group]})
 }
 
+// removedTogether returns the numbers of removed machines by their addresses, unless those have been used again. One alone could do nothing.
+func (c Chart) removedTogether() map[string]int {
+	removed := map[string]int{}
+	for number, machine := range c.Machines {
+		if _, used := c.Find(machine.Address); !used {
+			removed[machine.Address] = number
+		}
+	}
+	if len(removed) < 2 {
+		return nil
+	}
+	return removed
+}
+
 // fromFirstShard stands for a machine's number where a chart was read from the store itself.
 const fromFirstShard = -1
 

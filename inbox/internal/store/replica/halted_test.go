@@ -86,9 +86,13 @@ func TestAReplicaThatNoLongerFitsErasesWhatWasDeletedAndWaitsForRoom(t *testing.
 		return !holds(full.files, full.dir(0), secret)
 	})
 	full.stop()
-	full.disk().free.Store(slackBytes / 2) // in which a replica could open
+	full.disk().free.Store(CopyOverhead) // in which a replica could open
 	full.start()
 	full.awaitProblem("the shard does not fit", "delete messages")
+	full.disk().free.Store(WorkingRoom / 2) // which its log and one rewriting would fill
+	if full.group().host.hasRoomFor(1, nil) {
+		t.Error("it would begin without room to work in")
+	}
 	full.disk().free.Store(1 << 30)
 	full.awaitPhase(core.Current)
 	c.settle()
@@ -163,7 +167,7 @@ func TestDamageOutlastsARestartUntilItIsGone(t *testing.T) {
 
 func TestEmptiedReplicasBeginOnceTheirShardsHaveLostAnother(t *testing.T) {
 	t.Parallel()
-	for name, free := range map[string]int64{"with room": 1 << 30, "with room only to open": slackBytes / 2} {
+	for name, free := range map[string]int64{"with room": 1 << 30, "with room only to open": CopyOverhead} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, plan.Place(3, 3)...)

@@ -53,6 +53,7 @@ type Config struct {
 	Self      int      // this machine's number
 	Contacts  []string // as in mesh.Config
 	Published string   // likewise
+	Rebooted  bool     // likewise
 	Identity  *keys.Identity
 	Listener  net.Listener // for the other machines; the host closes it
 	// Deafness, if set, returns why the Listener does not listen at this machine's address.
@@ -176,6 +177,7 @@ func (h *Host) makeMesh() (err error) {
 	h.mesh, err = mesh.New(mesh.Config{
 		Self: c.Self, Identity: c.Identity, Listener: c.Listener, Contacts: c.Contacts, Published: c.Published, Claimed: c.Claimed, SharedKey: c.SharedKey,
 		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, OnPublished: h.hearPublished, Settings: c.Settings, OnSettings: h.takeSettings, Receive: h.receive,
+		Rebooted: c.Rebooted, Removed: func() map[string]int { return h.Chart().removedTogether() },
 		OnLink: func(machine int) { h.mesh.Send(machine, gossipChannel, h.introduce()) }, // it may have learned more since
 		OnWrongKey: func() {
 			warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })

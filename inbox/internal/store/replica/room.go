@@ -21,9 +21,12 @@ const (
 	// After Config.HealAfter, it is enough that it keeps what the others have erased.
 	fullPatience               = 5 * fullPause
 	shrunkPart, leastShrinking = 8, 1 << 20
-	// outgrownName is in the folder of a shard that waits until it fits, with a shrunkPart and slackBytes to spare.
+	// outgrownName is in the folder of a shard that waits until it fits, with a shrunkPart, the reserve and WorkingRoom to spare.
 	outgrownName = "outgrown"
-	slackBytes   = 64 << 20
+	// WorkingRoom is what a store keeps free besides its reserve, for a log at its longest and for rewriting its tables.
+	WorkingRoom = 300 << 20
+	// CopyOverhead is what even an empty replica comes to take, for its ballast and its log.
+	CopyOverhead = 32 << 20
 )
 
 var errOutgrown = fmt.Errorf("%w: the shard does not fit there", kv.ErrFull)
@@ -117,11 +120,11 @@ func (h *Host) peersOf(g *Group, answers []survey) peerWord {
 func (h *Host) hasRoomFor(bytes int64, answers []survey) bool {
 	for _, g := range h.running() {
 		if g.phase() != core.Current && !g.isOutgrown() {
-			bytes += max(0, h.peersOf(g, answers).bytes-g.bytesOnDisk()) + slackBytes/2
+			bytes += max(0, h.peersOf(g, answers).bytes-g.bytesOnDisk()) + CopyOverhead
 		}
 	}
 	disk, err := h.config.Files.GetDiskUsage(h.config.Files.PathDir(h.config.Rosters))
-	return err == nil && int64(disk.AvailBytes) >= bytes+bytes/shrunkPart+slackBytes
+	return err == nil && int64(disk.AvailBytes) >= bytes+bytes/shrunkPart+h.config.Reserve+WorkingRoom
 }
 
 // emptyIfCovered needs the replica to have been halted since before its peers were asked, so that no two are emptied at once.

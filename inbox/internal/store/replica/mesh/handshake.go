@@ -150,6 +150,9 @@ func (m *Mesh) answer(conn net.Conn) {
 	}
 	from := int(theirs.From)
 	own := m.judge(from, theirs, introduction)
+	if own == nil {
+		m.noteCall()
+	}
 	// A second process must not take a link from the first. One that is dead ends within maxQuiet.
 	if own == nil && from < m.Self && m.linkTo(from) != nil {
 		return
