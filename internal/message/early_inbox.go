@@ -57,14 +57,14 @@ func (s *Server) acceptEarly(raw net.Conn) (net.Conn, error) {
 	}
 	silence := time.AfterFunc(math.MaxInt64, func() { _ = c.Close() })
 	c.data.from = renewing{raw, silence}
-	c.wire = &inboxWire{corkedConn: corkedConn{Conn: readingFrom{raw, c.data.from}, corked: true}, clientHello: clientHello, paused: make(chan struct{}), resume: make(chan struct{})}
+	c.wire = &inboxWire{corkedConn: corkedConn{Conn: raw, corked: true}, from: c.data.from, clientHello: clientHello, paused: make(chan struct{}), resume: make(chan struct{})}
 	c.resume = sync.OnceFunc(func() { close(c.wire.resume) })
 	c.TLSConn = accept.TLS(c.wire, s.early)
 	go func() {
 		defer close(c.shaken)
 		silence.Reset(earlyTimeout)
 		defer silence.Stop()
-		c.failure = c.Handshake()
+		c.failure, c.wire.from = c.Handshake(), raw
 	}()
 	select {
 	case <-c.wire.paused:
@@ -144,6 +144,7 @@ type earlyInbox struct {
 	resume  func()        // lets the handshake read the source's Finished
 	shaken  chan struct{} // closed once the handshake is over
 	failure error         // of the handshake
+	past    bool          // the reader's: only TLS is left to read
 
 	// The writer's.
 	flight []byte       // the inbox's part of the handshake, until it goes with the first answer
@@ -154,6 +155,7 @@ type earlyInbox struct {
 // inboxWire is the connection as TLS sees it. After the ClientHello, it pauses for the early data.
 type inboxWire struct {
 	corkedConn
+	from           io.Reader // which renews the handshake's time, until that is over
 	clientHello    []byte
 	paused, resume chan struct{}
 }
@@ -169,10 +171,13 @@ func (w *inboxWire) Read(p []byte) (int, error) {
 		close(w.paused)
 		<-w.resume
 	}
-	return w.Conn.Read(p)
+	return w.from.Read(p)
 }
 
 func (c *earlyInbox) Read(p []byte) (int, error) {
+	if c.past {
+		return c.TLSConn.Read(p)
+	}
 	n, err := c.data.read(p)
 	if n > 0 {
 		return n, nil
@@ -184,6 +189,7 @@ func (c *earlyInbox) Read(p []byte) (int, error) {
 	if <-c.shaken; c.failure != nil {
 		return 0, c.failure
 	}
+	c.past = true
 	return c.TLSConn.Read(p)
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"lanternpost/internal/base/keys"
 )
@@ -24,8 +25,11 @@ type earlySource struct {
 	opened  chan struct{} // closed once the opening is made
 	shaken  chan struct{} // closed once the handshake is over
 	failure error         // of the handshake
-	answers earlyReader
-	digest  openingDigest // set with the opening
+	// These say that a direction is past its early data.
+	readsTLS  bool
+	writesTLS atomic.Bool
+	answers   earlyReader
+	digest    openingDigest // set with the opening
 
 	mu     sync.Mutex // held while writing early data
 	sender *hpke.Sender
@@ -123,16 +127,23 @@ func (c *earlySource) endEarlyData(verdict string) (err error) {
 }
 
 func (c *earlySource) Read(p []byte) (int, error) {
+	if c.readsTLS {
+		return c.Conn.Read(p)
+	}
 	if err := c.awaitHandshake(); err != nil {
 		return 0, err
 	}
 	if n, err := c.answers.read(p); n > 0 || err != nil {
 		return n, err
 	}
+	c.readsTLS = true
 	return c.Conn.Read(p)
 }
 
 func (c *earlySource) Write(p []byte) (int, error) {
+	if c.writesTLS.Load() {
+		return c.Conn.Write(p)
+	}
 	c.awaitOpening()
 	early, err := c.writeEarly(p)
 	if err != nil || early == len(p) {
@@ -141,6 +152,7 @@ func (c *earlySource) Write(p []byte) (int, error) {
 	if err := c.awaitHandshake(); err != nil {
 		return early, err
 	}
+	c.writesTLS.Store(true)
 	n, err := c.Conn.Write(p[early:])
 	return early + n, err
 }
