@@ -9,14 +9,6 @@ import (
 
 // These are the calls by which a service reads and deletes, and those of the processes' own upkeep.
 
-type announceCall struct {
-	plainCall
-	text string
-}
-
-func (a *announceCall) on(ctx context.Context, s *shard) error { return s.announce(ctx, a.text) }
-func (a *announceCall) request(c *codec)                       { characters(&a.text, c) }
-
 type voidCall struct {
 	plainCall
 	oldest ticket

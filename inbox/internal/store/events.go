@@ -1,8 +1,6 @@
 package store
 
 import (
-	"context"
-	"fmt"
 	"iter"
 
 	"lanternpost/internal/message"
@@ -72,15 +70,6 @@ func (n *notice) fields(c *codec) {
 
 func (t *txn) announce(kind uint8, s *stream, number uint64) {
 	t.notices = append(t.notices, notice{kind: kind, stream: s.id, number: number})
-}
-
-func (s *shard) announce(ctx context.Context, text string) error {
-	if len(text) > MaxAnnouncement {
-		return fmt.Errorf("%w: an announcement has at most %d bytes", ErrInvalid, MaxAnnouncement)
-	}
-	return s.lane.change(ctx, operation{harmless: true}, func(t *txn) {
-		t.notices = append(t.notices, notice{kind: noticeText, number: uint64(t.Head), text: []byte(text)})
-	})
 }
 
 // inDoubt returns what is safe to say of commits that may or may not have taken effect.

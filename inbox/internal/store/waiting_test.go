@@ -28,21 +28,23 @@ func (g ledGroup) Lead(ctx context.Context) (uint64, <-chan struct{}, error) {
 	return 1, nil, ctx.Err()
 }
 
-// startRouted returns four machines in virtual time, of which the first leads the only shard.
-func startRouted(t *testing.T, options func(machine int) Options) (machines []process) {
-	routers := []*route.Router{route.New(0, 1), route.New(1, 1), route.New(2, 1), route.New(3, 1)}
+// startRouted returns four machines in virtual time, of which the first leads every shard.
+func startRouted(t *testing.T, shards int, options func(machine int) Options) (machines []process) {
+	routers := []*route.Router{route.New(0, shards), route.New(1, shards), route.New(2, shards), route.New(3, shards)}
 	for _, router := range routers {
 		router.List([]int{0, 1, 2, 3})
 	}
 	for i, router := range routers {
-		group, o := ledGroup{}, options(i)
-		if i == 0 {
-			group.db = newMemory()
+		groups, o := make([]route.Group, shards), options(i)
+		for shard := range groups {
+			if groups[shard] = (ledGroup{}); i == 0 {
+				groups[shard] = ledGroup{newMemory()}
+			}
 		}
 		o.Limits, o.Logger = roomy, slog.New(slog.DiscardHandler)
 		o.Clocks = Clocks{Now: time.Now, Uptime: func() time.Duration { return time.Duration(time.Now().UnixNano()) }}
 		store := OpenReplicated(route.Replicas{
-			Groups: []route.Group{group}, Router: router, Held: func() int { return 1 }, Close: func() error { return nil },
+			Groups: groups, Router: router, Held: func() int { return 1 }, Close: func() error { return nil },
 			Send: func(to int, class route.Class, frame []byte) { routers[to].Receive(i, class, frame) },
 		}, o)
 		t.Cleanup(func() { _ = store.Close() })
@@ -55,7 +57,7 @@ func startRouted(t *testing.T, options func(machine int) Options) (machines []pr
 func TestNewsWakesTheMachinesThatWaitForItAndReachesTheRestSoon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var replies, changes [4]atomic.Int64
-		machines := startRouted(t, func(i int) Options {
+		machines := startRouted(t, 1, func(i int) Options {
 			return Options{OnReply: func(message.StreamID) { replies[i].Add(1) }, OnChange: func(message.StreamID) { changes[i].Add(1) }}
 		})
 		leader, entrance, reader, other, s := machines[0], machines[1], machines[2], machines[3], newSource(1)
