@@ -114,6 +114,7 @@ func (f tableFile) Write(p []byte) (n int, err error) {
 		n, err = f.File.Write(p)
 	}
 	f.disk.usage.files.Add(int64(n))
+	f.disk.usage.tabled.Add(int64(n))
 	return n, fatalUnlessFull(err)
 }
 

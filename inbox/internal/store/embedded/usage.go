@@ -14,6 +14,7 @@ type usage struct {
 	counted sync.Once
 	files   atomic.Int64 // the tables and logs in the folder
 	tables  atomic.Int64 // those in force
+	tabled  atomic.Int64 // all that has been written to tables
 	// logged is all that has been written to logs, and flushed the part that tables have replaced.
 	logged, flushed atomic.Int64
 }
