@@ -3,7 +3,6 @@
 package embedded
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -93,9 +92,10 @@ func (c *chat) forward(b *testing.B) {
 }
 
 // BenchmarkAgeing logs what each minute of 2,500 messages a second costs a replica. It waits for nothing, and
-// erases when a shard would that rewrites 45 MB a second.
+// erases as often as a shard does that rewrites 60 MB a second.
 func BenchmarkAgeing(b *testing.B) {
 	const minutes, perSecond, perCommit, commitsPerSync, commitsHeld = 10, 2500, 100, 12, 4
+	const restForAMessage = 35 * time.Microsecond
 	u := testkit.Must(OpenUnsynced(vfs.Default, b.TempDir(), 100<<20, slog.New(slog.DiscardHandler)))
 	defer u.Close()
 	c := chat{db: u, random: rand.New(rand.NewPCG(1, 2)), noise: rand.NewChaCha8([32]byte{})}
@@ -108,25 +108,20 @@ func BenchmarkAgeing(b *testing.B) {
 		return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 	}
 	erasing, began, written, report := 10*time.Second, cpu(), u.db.disk.usage.tabled.Load(), ""
-	for commit := 1; commit <= cmp.Or(env("MINUTES"), minutes)*60*perSecond/perCommit; commit++ {
+	for commit := 1; commit <= minutes*60*perSecond/perCommit; commit++ {
 		for range perCommit {
 			c.forward(b)
 		}
 		due := max(0, len(c.later)-2*perCommit*commitsHeld)
 		testkit.Must(0, u.Apply(append(c.writes, c.later[:due]...)))
-		if c.writes, c.later = nil, c.later[due:]; commit%cmp.Or(env("SYNC"), commitsPerSync) == 0 {
+		if c.writes, c.later = nil, c.later[due:]; commit%commitsPerSync == 0 {
 			testkit.Must(0, u.Sync())
 			testkit.Must(u.Free())
 		}
 		now := time.Duration(commit) * time.Second * perCommit / perSecond
-		skipHashes = env("Y") > 0 && now < erasing && u.db.disk.usage.tables.Load() > 16<<20
-		if skipHashes && now%(10*time.Second) == 0 {
-			testkit.Must(0, u.Reclaim(b.Context()))
-		}
 		if now >= erasing {
 			testkit.Must(0, u.Reclaim(b.Context()))
-			testkit.Must(u.Free())
-			erasing = now + max(10*time.Second, time.Duration(c.place)*time.Duration(env("US"))*time.Microsecond)
+			erasing = now + max(10*time.Second, time.Duration(c.place)*restForAMessage)
 		}
 		if now%time.Minute == 0 {
 			const messages = 60 * perSecond
@@ -134,5 +129,5 @@ func BenchmarkAgeing(b *testing.B) {
 			began, written = cpu(), u.db.disk.usage.tabled.Load()
 		}
 	}
-	b.Logf("µs/bytes of tables for a message, by the minute:%s; %d MB; %d", report, u.db.disk.usage.tables.Load()>>20, cpu().Microseconds()/15000)
+	b.Logf("µs/bytes of tables for a message, by the minute:%s; %d MB", report, u.db.disk.usage.tables.Load()>>20)
 }

@@ -111,11 +111,6 @@ func (d *database) compact(ctx context.Context, db *pebble.DB) error {
 	for from, damagedTo := []byte{0}, []byte(nil); ctx.Err() == nil; {
 		levels, err := db.SSTables()
 		step := uint64(reclaimStep)
-		if skipHashes {
-			for i := range levels {
-				levels[i] = slices.DeleteFunc(levels[i], func(t pebble.SSTableInfo) bool { return bytes.IndexByte([]byte("Ggns"), t.Smallest.UserKey[0]) >= 0 })
-			}
-		}
 		if bytes.Compare(from, damagedTo) < 0 {
 			step = 1
 		}
@@ -126,9 +121,6 @@ func (d *database) compact(ctx context.Context, db *pebble.DB) error {
 			return errors.Join(damage, failure)
 		}
 		end := append(bytes.Clone(last), 0)
-		if skipHashes && last[0] != first[0] {
-			end = []byte{first[0], 255, 255, 255, 255}
-		}
 		if err := d.rewrites.run(ctx, db, first, end); isDamage(err) && step > 1 {
 			damagedTo = end
 			continue
