@@ -156,7 +156,7 @@ func (s *shard) review(ctx context.Context, k ticket, c consumer, refs sortedRef
 			return nil, errReconnected
 		}
 		if acked := t.acked(c); t.snapshot != walked || !slices.Equal(acked, before) {
-			r, walked, before = &review{refs: refs, limit: step.Limit, acked: slices.Clone(acked)}, t.snapshot, acked
+			r, walked, before = &review{refs: refs, limit: t.answerable(step.Limit), acked: slices.Clone(acked)}, t.snapshot, acked
 			r.err = r.walk(t.snapshot.ctx, t.snapshot.from, settled.through)
 			if r.large = step.Small && r.isLarge(); r.large {
 				r.page = nil

@@ -65,11 +65,22 @@ func (t *txn) fitsStore(s *stream, a *account, size int64) message.Code {
 func (t *txn) withoutLoan(s *stream, a *account) int64 {
 	shared := t.shared()
 	if a == &s.Received {
-		return shared * 3 / 8
+		return t.keptFromService()
 	} else if s.established() && t.remainsIn(s, a) < shared/loanPart {
 		return shared / 2
 	}
 	return shared
+}
+
+func (t *txn) keptFromService() int64 { return t.shared() * 3 / 8 }
+
+// answerable shortens a page to what a service has room to answer before it deletes any of it. If no reply fits, only deleting helps.
+func (t *txn) answerable(limit int) int {
+	const usualReply = 4 << 10
+	if fit := (t.free() - t.keptFromService()) / usualReply; fit > 0 && t.spaceIsShort() {
+		return int(min(int64(limit), fit))
+	}
+	return limit
 }
 
 func (t *txn) hasRoom(size int64) bool {
