@@ -27,6 +27,7 @@ type departures struct {
 	gifts     []gift // one for each stream that leaves to even out the load
 	homes     [store.MaxShards]*home
 	keeps     uint64 // the shards whose streams stay
+	urgent    bool   // this machine is slow, so streams that wait in its lines leave too
 	unreached string // a place that seems out of reach, if any
 }
 
@@ -91,14 +92,14 @@ func (d *departures) destination(stream StreamID, shard int, settled bool) strin
 	return g.place
 }
 
-// spread sends idle streams on their way.
+// spread sends streams on their way, of which none has anything in the store.
 func (in *Inbox) spread(d *departures) {
 	visits, now := 0, in.peers.rounds.Add(1)
 	if len(d.gifts) == 0 && d.homes == [store.MaxShards]*home{} {
 		return
 	}
 	in.eachSession(func(s *session) bool {
-		if !s.side && !s.ended && !s.saving && !s.out.running && s.out.welcomed {
+		if !s.side && !s.ended && (!s.saving || s.inLine && d.urgent) && !s.out.running && s.out.welcomed {
 			if to := d.destination(s.stream, store.DatabaseOf(s.stream, in.shards), now-s.round > settleRounds); to != "" {
 				s.refuse(message.Refusal{Code: message.ErrMoved}, in.peers.wayTo(to))
 			}

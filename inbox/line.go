@@ -44,18 +44,22 @@ func newLines(shards int, memory int64) *lineSet {
 	return all
 }
 
-// noteLeads takes the shards that this process leads, as bits, and how many processes there are.
-func (all *lineSet) noteLeads(leads uint64, processes int) {
+// noteLeads takes the shards that this process leads, as bits, how many processes there are, and all their connections.
+// One that has lost a lead may still have most of that shard's streams, so its part goes by those if that is more than an even one.
+func (all *lineSet) noteLeads(leads uint64, processes, connections int) {
 	for shard := range all.shards {
-		all.shards[shard].sharers.Store(int64(max(1, processes*int(^leads>>shard&1))))
+		l := &all.shards[shard]
+		sharers := min(int64(processes), int64(connections)/all.parts/max(1, l.sessions.Load()))
+		l.sharers.Store(max(1, sharers*int64(^leads>>shard&1)))
 	}
 }
 
 // line gives sessions their turns at a shard.
 type line struct {
-	lines   *lineSet
-	portion atomic.Int64 // the most that a session reads ahead, or saves in a turn
-	sharers atomic.Int64 // the processes that share one leastFlight, which is all of them unless this one leads the shard
+	lines    *lineSet
+	portion  atomic.Int64 // the most that a session reads ahead, or saves in a turn
+	sharers  atomic.Int64 // the processes that share one leastFlight, which is only this one if it leads the shard
+	sessions atomic.Int64
 
 	mu     sync.Mutex
 	flight int64 // the weight of the turns that are under way

@@ -92,10 +92,16 @@ func TestALineKeepsAShardBusyAndItsQueueShort(t *testing.T) {
 
 func TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave(t *testing.T) {
 	const delay, rounds, processes = 3 * storeTime, 10, 8
-	for leads, want := range map[uint64]int64{1: leastFlight, 0: leastFlight / processes} {
+	for _, c := range []struct {
+		leads   uint64
+		streams int // of the shard, of which 500 are here
+		want    int64
+	}{{1, 50_000, leastFlight}, {0, 50_000, leastFlight / processes}, {0, 1000, leastFlight / 2}} {
 		synctest.Test(t, func(t *testing.T) {
+			leads, want := c.leads, c.want
 			shard, lines := &modelShard{rate: 1e9, delay: delay}, newLines(64, 1<<30)
-			lines.noteLeads(leads, processes)
+			lines.shards[0].sessions.Store(500)
+			lines.noteLeads(leads, processes, 64*c.streams)
 			ctx, leave := context.WithTimeout(t.Context(), rounds*delay)
 			defer leave()
 			var saved atomic.Int64
@@ -201,8 +207,33 @@ func TestASourceThatLeavesTheLineCostsNothingMore(t *testing.T) {
 	check(message.WriteFrames(paused, messageFrame([]byte("left too"))))
 	reads.Close()
 	paused.Close()
-	r.eventually("their seats are free", func() bool { return r.seats.taken() == 1 })
+	r.eventually("their seats are free", func() bool { return r.seats.taken() == 1 && line.sessions.Load() == 1 })
 	line.leave(2*leastFlight, time.Now(), false)
 	check(awaitFrame(stays, message.KindReceipt))
 	r.wantTexts("stayed")
+}
+
+func TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	conn := r.rawHello(r.newState())
+	defer conn.Close()
+	r.expect(conn, message.KindMark, message.KindWelcome)
+	r.eventually("it rests", func() bool { return r.sessionsThat(func(s *session) bool { return s.saving }) == 0 })
+	line := &r.transit.lines.shards[0]
+	line.pass(2 * leastFlight)
+	check(message.WriteFrames(conn, messageFrame([]byte("waits"))))
+	r.eventually("it is in line", func() bool { return r.sessionsThat(func(s *session) bool { return s.inLine && !s.out.running }) == 1 })
+	leaving := &departures{gifts: []gift{{new(peer), "other.example.org:7400"}}}
+	if r.spread(leaving); len(leaving.gifts) == 0 {
+		t.Fatal("lateness alone has earned a new connection")
+	}
+	leaving.urgent = true
+	if r.spread(leaving); len(leaving.gifts) > 0 {
+		t.Fatal("it stays on the slow machine")
+	}
+	check(awaitFrame(conn, message.KindRefusal))
+	r.eventually("it has left the line", func() bool { return r.transit.lines.waiting.Load() == 0 })
+	line.leave(2*leastFlight, time.Now(), false)
+	r.wantTexts()
 }

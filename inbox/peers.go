@@ -217,6 +217,15 @@ func (p *peers) othersHeard() int {
 	return len(p.others)
 }
 
+func (p *peers) othersLoad() (connections int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, other := range p.others {
+		connections += other.load
+	}
+	return connections
+}
+
 func (p *peers) count() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -237,7 +246,9 @@ func (in *Inbox) presence() presence {
 	return own
 }
 
-func (in *Inbox) isSlow() bool { return in.replicas != nil && in.replicas.Slow() }
+func (in *Inbox) isSlow() bool {
+	return in.replicas != nil && (in.replicas.Slow() || in.replicas.Relieved())
+}
 
 func (in *Inbox) announce() {
 	ctx, cancel := context.WithTimeout(in.ctx, round)
@@ -265,8 +276,9 @@ func (in *Inbox) keepInTouch() {
 			})
 		}
 		own := in.presence()
-		if in.transit.lines.noteLeads(own.leads, in.peers.count()); own.room > 0 {
+		if in.transit.lines.noteLeads(own.leads, in.peers.count(), own.load+in.peers.othersLoad()); own.room > 0 {
 			leaving := in.peers.plan(own, in.quietPlaces()...)
+			leaving.urgent = in.isSlow()
 			if in.spread(leaving); leaving.unreached != "" {
 				warnings.Do(func() {
 					in.logger.Warn("sources do not arrive at another process; check that the consensus allows its own_address, and that exits can reach it", "own_address", leaving.unreached)

@@ -14,7 +14,7 @@ Each process has a *line* for each shard (`inbox/line.go`).
 | Rule | Why |
 | --- | --- |
 | A shard is given what it has lately saved in 250 ms, and its part of 1.5 MiB. | The store's queues stay short, so hellos, the service and the replicas' own traffic are answered. The fixed part evens out the processes' shares. |
-| It may also have what the other shards leave of that 1.5 MiB. Processes that do not lead it share as much. | Where commits take longer than 250 ms, a shard's own part would be all that it got. |
+| It may also have what the other shards leave of that 1.5 MiB. Processes that do not lead it share as much, evenly or by their part of its streams. | Where commits take longer than 250 ms, a shard's own part would be all that it got. |
 | The rest waits with its connection. A turn saves a portion, which is a second's work divided by those who wait. | Every source has a receipt every few seconds, and a batch still holds several messages. |
 | A connection reads ahead only its portion. | The pool for chat is seldom empty, and the backlog stays with the sources. |
 | Connections that have just had a turn alternate with the others. | A source that sends one message does not wait for a whole round. |

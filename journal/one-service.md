@@ -124,7 +124,23 @@ What to try, in order:
 
 [Lines](lines.md) have since replaced portions, which did not end the collapse with more sources, and `status` now names a shard whose calls wait.
 
-## Run E's question
+## Run E
 
-This was written before its cluster. Does run D's check pass now that an overloaded inbox drains? And where does a machine's CPU go at this size, with 42 peers and 400,000 connections, which one machine cannot hold?
+The question was written before its cluster. Does run D's check pass now that an overloaded inbox drains? And where does a machine's CPU go at this size, with 42 peers and 400,000 connections, which one machine cannot hold?
 The profile is to say what to make cheaper. `bench/results/one-service.sh` has the commands, and the inbox's machines have six cores in place of eight.
+
+**The check passed, and the waits missed their goal.** This single run of a05b3702 cost 67 core-hours. All 30.0 million messages arrived once and in order, the service checked 68,483 files, and the inbox was empty 20 s after the load.
+
+| Run E, in each 10 s | First 80 s | Growing, 50 s | Next 90 s | From the zone's loss, 80 s |
+| --- | --- | --- | --- | --- |
+| Receipts' median, ms, as the mean of the users' machines | 71 to 96 | 89 to 139 | 68 to 124 | 308 to 902 |
+| Receipts that took 250 ms or more, % | 14 to 23 | 25 to 37 | 15 to 23 | 53 to 74 |
+| The longest wait, s | 33 to 62 | 22 to 44 | 29 to 76 | 23 to 78 |
+| Cores that the inbox used | 77 to 87 | 98 to 109 | 94 to 103 | 83 to 133 |
+| Cores that the hosts took | 18 to 22 | 22 to 34 | 35 to 46 | 21 to 34 |
+
+On four machines, system calls were 30% of the inbox's profile, allocating and collecting 17%, and compaction 15%. The longest waits were in a few shards, [whose sources stayed on starved machines](bugs/sources-stay-on-a-starved-machine.md).
+
+## Run F
+
+The question was written before its cluster. Do sources that leave a starved machine end the waits of tens of seconds, and what does the cheaper inbox change at this size? The machines and commands are run E's.

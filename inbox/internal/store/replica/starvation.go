@@ -55,3 +55,6 @@ func (s *starvation) speed() plan.Speed {
 	}
 	return plan.Quick
 }
+
+// Relieved reports whether the machine has lost all its replicas for its slowness, and so has no peers left to judge it.
+func (h *Host) Relieved() bool { return h.starvation.starved.Load() && h.Held() == 0 }

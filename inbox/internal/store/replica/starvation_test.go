@@ -63,5 +63,17 @@ func TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags(t *testing.T) {
 		h.seats[1].group.Load().status.Store(&sighting{Status: core.Status{Lags: true}})
 		expectAfter(laggingDebt, plan.Lagging)
 		expectAfter(starvedDebt-laggingDebt, plan.Starved)
+		if h.Relieved() {
+			t.Fatal("it counts as relieved while it has replicas")
+		}
+		for i := range h.seats {
+			h.seats[i].group.Store(nil)
+		}
+		if expectAfter(firstRest/2, plan.Starved); !h.Relieved() {
+			t.Fatal("it would take its share of the sources again")
+		}
+		if expectAfter(firstRest/2, plan.Quick); h.Relieved() {
+			t.Fatal("it never takes its share of the sources again")
+		}
 	})
 }

@@ -1,0 +1,19 @@
+# Sources stay on a starved machine
+
+Status: fixed
+
+**Found** in [run E](../one-service.md#run-e) of one service on 51 machines. Half of their CPU was idle, and yet the sources of 7 to 17 shards waited for up to a minute.
+Of the seven that `status` named first, four had been led by a machine whose host took much of its time, and the other three had a copy on one. Such machines still used 0.5 to 0.8 cores after they had lost all their replicas.
+
+**Causes.** We found three by reading. Runs of five and eight processes, one of which was stopped for half of the time, did not show the backlog, so we do not know each one's part in it.
+
+1. A machine that gives up a lead still has that shard's 6,000 connections. But its [line](../lines.md) gave the shard only a 51st of the fixed flight, or 30 messages, once a commit took over 250 ms.
+2. Only a connection with nothing to save was sent to another machine, and one with a backlog always has something.
+3. A machine counted as slow only while one of its replicas did. Once it had lost them all for its slowness, it took its full share of the sources again.
+
+**Fix.** A process's part of a shard's flight goes by its part of that shard's streams, if that is more than an even part. A slow machine also sends away the connections that wait in its lines.
+A machine that has lost all its replicas for its slowness stays slow for as long as it gets none.
+
+**Cost.** A source that is moved sends its unsaved messages again. The others have more connections for ten minutes, even if the slow machine has recovered. The leader's peers together may give a shard twice the fixed flight, where they gave it once.
+
+**Tests.** `TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave`, `TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine` and `TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags`.
