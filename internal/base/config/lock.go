@@ -17,7 +17,9 @@ const (
 	lockSuffix = "lock"
 	updateLock = "update"
 	namingLock = "naming"
-	lockPoll   = 5 * time.Millisecond
+	// awaitedPrefix starts the name of a second lock, which one of those who wait for the first holds.
+	awaitedPrefix = "awaited_"
+	lockPoll      = 5 * time.Millisecond
 	// updateTimeout ends the wait for a process that was stopped in mid-update.
 	updateTimeout = time.Minute
 )
@@ -28,17 +30,38 @@ var ErrHeld = errors.New("the lock is held")
 // Lock waits until no other goroutine or process holds the lock of that name for
 // path, and takes it. A process's death frees its locks. The lock is a hidden file
 // beside path, whose folder must exist, and unlock removes it. unlock may be called again.
+//
+// A newcomer lets those who wait look first, or a holder that comes straight back would keep them out for good.
+// It does so for only one look, since they may be suspended.
 func Lock(ctx context.Context, path, name string) (unlock func(), err error) {
-	for {
+	if !isAwaited(path, name) {
 		if unlock, err := TryLock(path, name); unlock != nil || err != nil {
 			return unlock, err
 		}
+	}
+	var stopAwaiting func()
+	for {
+		if stopAwaiting == nil {
+			if stopAwaiting, _ = TryLock(path, awaitedPrefix+name); stopAwaiting != nil { // or else it only waits longer
+				defer stopAwaiting()
+			}
+		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("locking %s: %w%.0w", path, ctx.Err(), ErrHeld)
 		case <-time.After(lockPoll):
 		}
+		if unlock, err := TryLock(path, name); unlock != nil || err != nil {
+			return unlock, err
+		} else if ctx.Err() != nil {
+			return nil, fmt.Errorf("locking %s: %w%.0w", path, ctx.Err(), ErrHeld)
+		}
 	}
+}
+
+// isAwaited is also true after a kill, until the next to wait has removed the file.
+func isAwaited(path, name string) bool {
+	target, err := Target(path)
+	return err == nil && !IsMissing(lockPath(target, awaitedPrefix+name))
 }
 
 // TryLock is Lock without the wait. unlock is nil if the lock is held.

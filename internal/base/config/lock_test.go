@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -26,6 +27,48 @@ func TestUpdatesTakeTurnsAndLeaveNoLock(t *testing.T) {
 	count, _ := os.ReadFile(path)
 	if files, _ := os.ReadDir(filepath.Dir(path)); len(count) != 80 || len(files) != 1 {
 		t.Errorf("80 updates counted to %d, and left %v", len(count), files)
+	}
+}
+
+func TestAHolderThatComesStraightBackKeepsNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const write = 31*time.Millisecond + time.Microsecond // so that no look falls on its end
+		path := filepath.Join(t.TempDir(), "file")
+		ctx, stop := context.WithTimeout(t.Context(), 20*write)
+		defer stop()
+		var busy sync.WaitGroup
+		defer busy.Wait()
+		busy.Go(func() {
+			for ctx.Err() == nil {
+				if unlock, err := Lock(ctx, path, "a"); err == nil {
+					time.Sleep(write)
+					unlock()
+				}
+			}
+		})
+		synctest.Wait()
+		began := time.Now()
+		unlock, err := Lock(t.Context(), path, "a")
+		if err != nil {
+			t.Fatal(err)
+		} else if unlock(); time.Since(began) > write+lockPoll {
+			t.Errorf("it has waited for %v", time.Since(began))
+		}
+	})
+}
+
+func TestASuspendedWaiterHoldsNobodyUp(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	stopAwaiting, _ := TryLock(path, awaitedPrefix+"a")
+	defer stopAwaiting()
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for _, ctx := range []context.Context{t.Context(), ended} {
+		unlock, err := Lock(ctx, path, "a")
+		if err != nil {
+			t.Fatal(err)
+		}
+		unlock()
 	}
 }
 
