@@ -151,7 +151,7 @@ func (g *Group) Status() Status {
 		case m.Phase == core.Damaged:
 			note(refill, "part of the replica on %s is damaged", address)
 		case m.Phase == core.Recovering || m.Phase == core.Copying:
-			note(touchNoDisk, "the replica on %s is catching up, or is left out since it is slow", address)
+			s.Problems = append(s.Problems, g.host.catchingUp(machine))
 		}
 	}
 	if s.Leader < 0 && seen.Held && !halted {
@@ -174,15 +174,21 @@ func (h *Host) foreignness(machine int) Problem {
 	}
 }
 
+func (h *Host) catchingUp(machine int) Problem {
+	return Problem{What: fmt.Sprintf("the replica on %s is catching up, or is left out since it is slow", h.Address(machine)), Remedy: touchNoDisk}
+}
+
 func (h *Host) silence(machine int) Problem {
 	remedy, cause := h.whyUnreachable(machine)
 	return Problem{fmt.Sprintf("the replica on %s does not answer", h.Address(machine)), remedy, cause.Error()}
 }
 
+var errConnected = errors.New("its machine is connected")
+
 func (h *Host) whyUnreachable(machine int) (remedy string, cause error) {
 	switch cause = h.mesh.Trouble(machine); {
 	case cause == nil:
-		return "see the status on that machine", errors.New("its machine is connected")
+		return "see the status on that machine", errConnected
 	case errors.Is(cause, mesh.ErrWrongKey):
 		return shareKey, cause
 	case errors.Is(cause, mesh.ErrEarlier):

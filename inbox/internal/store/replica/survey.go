@@ -150,6 +150,19 @@ func (h *Host) latestRoster(group int, answers []survey) core.Roster {
 	return latest
 }
 
+// settleSilence calls a replica unreachable or catching up, and never both. Its copy can fill a slow line, behind which its answers then wait.
+func (h *Host) settleSilence(sum *Status, seat int, answered bool) {
+	r := &sum.Replicas[seat]
+	silence, catchingUp := h.silence(r.Machine), h.catchingUp(r.Machine)
+	isCatchingUp := r.Phase == core.Recovering || r.Phase == core.Copying
+	if !answered && r.Phase != core.Unreachable && (!isCatchingUp || silence.Cause != errConnected.Error()) {
+		r.Phase, sum.Problems, isCatchingUp = core.Unreachable, append(sum.Problems, silence), false
+	}
+	sum.Problems = slices.DeleteFunc(sum.Problems, func(p Problem) bool {
+		return r.Phase == core.Unreachable && p == catchingUp || isCatchingUp && p.What == silence.What && p.Cause == errConnected.Error()
+	})
+}
+
 // combine calls a replica current only if it has answered, and every answer does. Otherwise it prefers the replica's own word.
 func (h *Host) combine(group int, answers []survey) Status {
 	roster := h.latestRoster(group, answers)
@@ -199,9 +212,8 @@ func (h *Host) combine(group int, answers []survey) Status {
 		}
 	}
 	for i, machine := range places {
-		if _, answered := statusOn(machine); !answered && sum.Replicas[i].Phase != core.Unreachable {
-			sum.Replicas[i].Phase, sum.Problems = core.Unreachable, append(sum.Problems, h.silence(machine))
-		}
+		_, answered := statusOn(machine)
+		h.settleSilence(&sum, i, answered)
 	}
 	for _, answer := range answers {
 		if problem, found := answer.Leftovers[group]; found {

@@ -48,6 +48,29 @@ func TestASurveyBelievesOnlyThoseWhoCanKnow(t *testing.T) {
 	}
 }
 
+func TestNoReplicaIsCalledBothCatchingUpAndUnreachable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	host := c.machines[0].host.Load()
+	expect := func(want core.Phase, views ...core.Phase) {
+		t.Helper()
+		answers, problems := make([]survey, 3), map[core.Phase]Problem{core.Copying: host.catchingUp(2), core.Unreachable: host.silence(2)}
+		for from, phase := range views {
+			answers[from].Groups = map[int]Status{0: {Replicas: [3]Replica{{0, core.Current, 0}, {1, core.Current, 0}, {2, phase, 0}}, Problems: []Problem{problems[phase]}}}
+		}
+		if got := host.combine(0, answers); got.Replicas[2].Phase != want || len(got.Problems) != 1 || got.Problems[0].What != problems[want].What {
+			t.Errorf("%v gave %v, with %v", views, got.Replicas[2].Phase, got.Problems)
+		}
+	}
+	testkit.Eventually(t, "a link", func() bool { return host.mesh.Trouble(2) == nil })
+	expect(core.Copying, core.Copying, core.Copying)
+	expect(core.Copying, core.Copying, core.Unreachable)
+	expect(core.Copying, core.Unreachable, core.Copying, core.Copying)
+	c.machines[2].stop()
+	testkit.Eventually(t, "no link", func() bool { return host.mesh.Trouble(2) != nil })
+	expect(core.Unreachable, core.Copying, core.Copying)
+}
+
 func TestASurveyTakesNoSideBetweenTwoStores(t *testing.T) {
 	t.Parallel()
 	got := startCluster(t).machines[0].host.Load().combine(0, []survey{
