@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http/httptest"
 	"regexp"
@@ -101,6 +102,48 @@ func TestWhatIsRefusedDoesNotArriveLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A restore takes the fence, but also every key that opens what a crashed run has left with an exit.
+func TestWhatIsRefusedDoesNotArriveAfterARestore(t *testing.T) {
+	t.Parallel()
+	for _, restores := range []bool{false, true} {
+		r := newRestorableWith(t, Config{Quota: 50_000})
+		source, text := r.source(), string(noise(3000))
+		check(errors.Join(r.send(source, string(noise(48_000))), source.Close()))
+		r.backUp()
+		r.publishPrekey()
+		state := stored(source)
+		kept := r.firstFlight(state, text)
+		if restores {
+			r.wantError(r.send(r.nextRun(state, r.dial), text), message.ErrRefused, message.ErrQuota)
+			r.restore()
+		}
+		check(r.Delete(r.ctx, r.all()[0].Ref))
+		exit := must(r.dial(r.ctx))
+		must(exit.Write(kept))
+		check(exit.(*net.TCPConn).CloseWrite())
+		_, _ = io.Copy(io.Discard, exit)
+		if check(exit.Close()); restores {
+			r.wantTexts()
+		} else { // which shows that the copy could arrive
+			r.eventually("the late copy", func() bool { return len(r.all()) == 1 })
+		}
+	}
+}
+
+// firstFlight returns all that a run writes before any answer, which has a text as early data. The inbox gets none of it.
+func (r *rig) firstFlight(state message.State, text string) (kept []byte) {
+	near, far := net.Pipe()
+	defer far.Close()
+	queued := make(chan struct{})
+	crashed := r.resumeVia(state, func(context.Context) (net.Conn, error) { <-queued; return near, nil })
+	must(crashed.Send(r.ctx, []byte(text)))
+	for close(queued); len(kept) < len(text)+2000; {
+		chunk := make([]byte, 64<<10)
+		kept = append(kept, chunk[:must(far.Read(chunk))]...)
+	}
+	return kept
 }
 
 func TestAFenceOutlastsARestartAndStopsWhatFollowsARepeat(t *testing.T) {

@@ -18,7 +18,10 @@ The first replaces the expected-fail test, whose "crashed" run could still dial 
 A resumed stream now gives `ErrUnknown` where it gave `ErrRefused` if it is closed, cancelled, banned or meets a loss, if the disk is too full for any commit, and if the inbox is of an earlier release.
 An app that keeps trying more than eight refused files makes its other uploads dial again too. With 12 that were each tried after a pause of a second, a tester saw a file of 3 MB take 16 s, against 4.5 s before (one run each).
 
-**Limits.** A restore of an older backup takes the fence with it. A run of an earlier release cannot date its hello, so it is stopped only if that hello had arrived before the refusal.
+**A restore** of an older backup takes the fence with it, and we had listed that as a way for the copy to arrive. It is none, since a restore needs a stopped inbox. The keys of its connections and its prekeys are only in memory, it gives no session tickets, and a dead run cannot finish a new handshake.
+`TestWhatIsRefusedDoesNotArriveAfterARestore` keeps a run's early data. That is saved if nothing has happened meanwhile, and not after a refusal and a restore.
+
+**Limits.** A run of an earlier release cannot date its hello, so it is stopped only if that hello had arrived before the refusal.
 
 **Tried or rejected.** To give `ErrUnknown` for all but a fork is two lines, but an app would repeat a file over the quota for ever.
 To end the stream's other connections mends only one process, and misses a hello that is itself late. One fence for a whole stream would let an app that keeps trying one file starve its other uploads.
