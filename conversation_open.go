@@ -42,7 +42,13 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 			return nil, err
 		}
 	}
+	volumes := conversation.Volumes(c.core.statePath(volumesFile))
 	file, missing, err := c.openFile(&cfg, address)
+	if missing {
+		if err := volumes.CheckMounted(cfg.Path); err != nil {
+			return nil, err
+		}
+	}
 	if state := cfg.From.inner(); missing && (cfg.Inbox != "" && !cfg.Moved || state != message.State{}) {
 		if state == (message.State{}) {
 			state = message.NewState(address, c.now())
@@ -63,7 +69,10 @@ func (c *Client) OpenConversation(cfg ConversationConfig) (*Conversation, error)
 		return nil, err
 	}
 	cfg.Unsent = nil
-	if !file.IsEarlier() { // see checkBeforeConverting
+	brief, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_ = volumes.Note(brief, cfg.Path) // the next opening tries again
+	if !file.IsEarlier() {            // see checkBeforeConverting
 		_ = file.MakeRecognisable() // a full disk must not stop the reading, and Forget says what it cannot erase
 	}
 	return c.newConversation(cfg, file), nil

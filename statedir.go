@@ -15,6 +15,7 @@ import (
 const (
 	consensusFile = "consensus" // the tracker's
 	entryFile     = "entry"
+	volumesFile   = "volumes"
 	usersFolder   = "users"
 )
 
@@ -44,7 +45,7 @@ func EraseState(dir string) error {
 		return statedir.EraseDefaults(EraseState)
 	}
 	err := eraseUserFiles(filepath.Join(dir, usersFolder))
-	for _, name := range []string{consensusFile, entryFile, usersFolder + saltSuffix, statedir.BridgedFile} {
+	for _, name := range []string{consensusFile, entryFile, volumesFile, usersFolder + saltSuffix, statedir.BridgedFile} {
 		err = errors.Join(err, config.Erase(filepath.Join(dir, name)))
 	}
 	return err

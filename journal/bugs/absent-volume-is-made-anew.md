@@ -12,6 +12,10 @@ Status: fixed
 
 That first missed a volume which goes between an update's reading and its writing, so that the new version stayed under the mount point. A test of the page failed by chance, in a way that fits this. An update now replaces only a file that is still there, and otherwise overwrites its draft (`TestAnUpdateLeavesNothingInThePlaceOfAFolderThatGoesMeanwhile`, which failed before).
 
-**Test.** `TestAVolumeThatIsOutGetsNothingInItsPlace` failed before, for both kinds of link.
+A conversation that was named by its own path, with no link, was still begun anew under the empty mount point. Nothing on the host told that from any empty folder. So the state folder now keeps a digest of the mount point of each volume on which a conversation has been opened, and none is begun under one that is not mounted.
+A mark beside the mount point would outlast `forget`. The system's table of mounts lacks the folders on which users mount encrypted volumes.
 
-**Cost.** One hidden, empty file beside a link. Whoever erases the link's target by another way must remove that before using the link again. A conversation that is named by its own path, with no link, can still be begun anew under an empty mount point, as its notice then says.
+**Test.** `TestAVolumeThatIsOutGetsNothingInItsPlace` failed before, for both kinds of link, and so did `TestNoConversationBeginsUnderAVolumeThatIsOut`.
+
+**Cost.** One hidden, empty file beside a link. Whoever erases the link's target by another way must remove that before using the link again.
+The state folder confirms a guess at such a mount point, though at no path within it. With `--memory-only`, or a state folder on the same volume, nothing is kept, so a new conversation begins with only its notice.

@@ -14,3 +14,6 @@ func hasMoreNames(fs.FileInfo, int) bool { return false }
 
 // holdOpen holds nothing, since Windows cannot replace an open file.
 func holdOpen(string) (*os.File, error) { return nil, nil }
+
+// AreOnTwoDisks reports false, since a disk that is out takes its letter along.
+func AreOnTwoDisks(string, string) bool { return false }

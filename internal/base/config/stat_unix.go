@@ -20,3 +20,9 @@ func hasMoreNames(info fs.FileInfo, than int) bool {
 
 // holdOpen keeps hold of a file that is about to be replaced, even where hard links do not work.
 func holdOpen(path string) (*os.File, error) { return openToOverwrite(path) }
+
+// AreOnTwoDisks reports whether both paths exist, on different file systems.
+func AreOnTwoDisks(a, b string) bool {
+	var one, other syscall.Stat_t
+	return syscall.Stat(a, &one) == nil && syscall.Stat(b, &other) == nil && one.Dev != other.Dev
+}
