@@ -46,7 +46,7 @@ func (s source) open(state message.State) (*line, error) {
 		asStored.Kept = 0
 	}
 	s.wake()
-	watch := s.news.watch(s.file)
+	watch := s.news.watch(s.file, s.sendsOnly)
 	route := message.Route{Resumed: true, Masthead: watch, KnownOnly: s.knownOnly, CountsOnly: s.sendsOnly, KeepsNothing: s.file.InMemory()} // calls share only the file, as processes do
 	stream, err := s.client.startRun(asStored.WithRepeats(), route)
 	if err != nil {

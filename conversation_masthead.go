@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,7 @@ func (c *Conversation) AcceptOverdue() error {
 type mastheadNews struct {
 	text    atomic.Pointer[[]byte]    // that is yet to be stored
 	heard   atomic.Pointer[time.Time] // when the inbox last had no later one
+	heeded  atomic.Uint64             // the serial of the inbox's last one that has been stored or rejected
 	arrived chan struct{}
 
 	accepted atomic.Pointer[seal.Stamp] // of an overdue one
@@ -65,7 +67,7 @@ type mastheadNews struct {
 }
 
 // watch returns nil for a conversation without a newsroom key.
-func (n *mastheadNews) watch(file *conversation.File) *message.MastheadWatch {
+func (n *mastheadNews) watch(file *conversation.File, sends bool) *message.MastheadWatch {
 	if file.Newsroom.Stamp.IsZero() {
 		return nil
 	}
@@ -75,11 +77,15 @@ func (n *mastheadNews) watch(file *conversation.File) *message.MastheadWatch {
 		default:
 		}
 	}
-	return &message.MastheadWatch{
+	watch := &message.MastheadWatch{
 		Serial:    uint64(file.Newsroom.Stamp.Serial),
 		OnText:    func(text []byte) { n.text.Store(&text); announce() },
 		OnCurrent: func() { n.heard.Store(new(time.Now().Round(0))); announce() }, // by the wall clock, which runs on while a laptop sleeps
 	}
+	if sends {
+		watch.Heeded = func() uint64 { return max(watch.Serial, n.heeded.Load()) }
+	}
+	return watch
 }
 
 func (n *mastheadNews) isCurrent() bool { return n.wasHeardWithin(mastheadLife) }
@@ -129,7 +135,7 @@ func (l *line) watchReporters() func() error {
 	}
 }
 
-// keepHearing asks the inbox often enough for a long upload, whose own connection brings no word on the reporters.
+// keepHearing asks the inbox often enough for a long upload, whose own answers do not count as word on the reporters.
 func (l *line) keepHearing(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
@@ -167,9 +173,12 @@ func (s source) takeMasthead(file *conversation.File) error {
 	}
 	if s.hasMastheadNews(&file.Conversation) {
 		current, text := s.news.isCurrent(), s.news.text.Load() // in this order, since a text comes before its answer
+		var serial uint64
 		if err := file.Update(func(c *conversation.Conversation) {
 			if text != nil {
+				serial = math.MaxUint64 // of one that it cannot read, which must not keep its letters out
 				if m, err := seal.ParseMasthead(string(*text)); err == nil {
+					serial = uint64(m.Serial)
 					c.FollowMasthead(m)
 				}
 			}
@@ -177,7 +186,9 @@ func (s source) takeMasthead(file *conversation.File) error {
 		}); err != nil {
 			return err
 		}
-		s.news.text.CompareAndSwap(text, nil)
+		if s.news.text.CompareAndSwap(text, nil) && text != nil {
+			s.news.heeded.Store(serial)
+		}
 	}
 	s.news.telling.Lock()
 	defer s.news.telling.Unlock()

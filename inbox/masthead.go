@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -136,7 +138,33 @@ func (in *Inbox) readMasthead(ctx context.Context) error {
 
 // lacksMasthead is called with the lock held.
 func (s *session) lacksMasthead() bool {
-	return s.out.masthead != 0 && !s.ended && s.in.masthead.copy.Load().serial > s.out.masthead
+	return s.out.masthead != 0 && (!s.ended || s.out.refusal != nil) && s.in.masthead.copy.Load().serial > s.out.masthead
+}
+
+// guardReaders has the session read nothing that its source has written under an earlier masthead than the inbox's, since that may be sealed for a revoked key.
+// The source hears of the later one with the refusal, and sends again what is still permitted.
+func (s *session) guardReaders(serial uint64) error {
+	if serial == 0 {
+		return nil
+	}
+	s.frames = &guardedFrames{Reader: s.frames, masthead: &s.in.masthead, serial: serial}
+	return s.in.followMasthead(s.ctx)
+}
+
+// guardedFrames fails only once, so that the refusal can drain it.
+type guardedFrames struct {
+	io.Reader
+	masthead *masthead
+	serial   uint64
+}
+
+func (g *guardedFrames) Read(p []byte) (int, error) {
+	n, err := g.Reader.Read(p)
+	if latest := g.masthead.copy.Load(); n > 0 && latest != nil && latest.serial > g.serial {
+		g.serial = math.MaxUint64
+		return 0, message.ErrBusy
+	}
+	return n, err
 }
 
 // takeMasthead is called with the lock held.

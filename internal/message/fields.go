@@ -80,6 +80,8 @@ const (
 	tagCountsOnly = 30
 	// tagMasthead is in a hello: the serial of the masthead that the source has.
 	tagMasthead = 50
+	// tagReaders is in a hello: the serial of the masthead against which the source checks all that it writes on the connection.
+	tagReaders = 52
 	// tagKnownOnly is in a hello that must not begin a stream.
 	tagKnownOnly = 51
 	// tagPrintsOf has some Names in a KindList, and their prints in its KindListed.

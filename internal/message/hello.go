@@ -48,6 +48,8 @@ type Greeting struct {
 	KnownOnly bool
 	// Masthead, unless it is zero, asks for any with a later serial.
 	Masthead uint64
+	// Readers, unless it is zero, asks the inbox to read no more once it has a masthead with a later serial.
+	Readers uint64
 }
 
 // ParseHello reads the body of a hello that arrived on secure, which Server.Accept returned.
@@ -61,6 +63,7 @@ func ParseHello(secure net.Conn, body []byte) (Greeting, error) {
 	}
 	greeting := Greeting{Hello: hello, Age: hello.age(additions), CountsOnly: additions.Get(tagCountsOnly) != nil, KnownOnly: additions.Get(tagKnownOnly) != nil}
 	greeting.Masthead, _, _ = Decode[uint64](additions.Get(tagMasthead)) // or else none is asked for
+	greeting.Readers, _, _ = Decode[uint64](additions.Get(tagReaders))
 	if greeting.Stream, greeting.Expiry, err = additions.provenStream(secure); err != nil {
 		return Greeting{}, err
 	}

@@ -35,8 +35,7 @@ func (s *Stream) hello(c *connection) func() Frame {
 		c.recalled = new(state)
 	}
 	age := Age{Heard: s.heardFences, WantsFence: s.route.Resumed}
-	watch := s.route.Masthead
-	c.watchesMasthead = watch != nil
+	addWatch := c.watchMasthead()
 	return func() Frame {
 		hello := age.addTo(state.helloFrame(c.secure, recalling))
 		if s.countsOnly {
@@ -45,9 +44,6 @@ func (s *Stream) hello(c *connection) func() Frame {
 		if s.route.KnownOnly {
 			hello.Payload = Additions(hello.Payload).With(tagKnownOnly, []byte{1})
 		}
-		if watch != nil {
-			hello.Payload = Additions(hello.Payload).With(tagMasthead, Encode(nil, watch.Serial))
-		}
-		return hello
+		return addWatch(hello)
 	}
 }

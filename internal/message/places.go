@@ -33,7 +33,7 @@ type Route struct {
 	Resumed bool
 	// Memory, unless it is nil, is shared with the stream's earlier runs.
 	Memory *Memory
-	// Masthead may be nil. Transfers do not ask for it.
+	// Masthead may be nil. Transfers ask for it only if it has Heeded.
 	Masthead *MastheadWatch
 	// KnownOnly has an inbox that lacks the stream refuse it with ErrStranger.
 	KnownOnly bool

@@ -141,8 +141,8 @@ func (t *transfer) giveMarks() {
 func (t *transfer) greet(c *connection) func() Frame {
 	t.wary, t.answersAtHello = len(t.sent) > 0 && t.answers == t.answersAtHello, t.answers
 	t.sent, t.unsent, t.unsentBytes, t.lastJob = nil, slices.Concat(t.sent, t.unsent), t.bytes, nil
-	state, age := t.state, Age{Heard: t.heardFences}
-	return func() Frame { return age.addTo(state.HelloFrame(c.secure)) }
+	state, age, addWatch := t.state, Age{Heard: t.heardFences}, c.watchMasthead()
+	return func() Frame { return addWatch(age.addTo(state.HelloFrame(c.secure))) }
 }
 
 // collect takes a little at a time, since an answer may yet show that the inbox has the rest.

@@ -13,6 +13,8 @@ By reading, there are two more ways. A program that is suspended during the drop
 The tester of the page, a model, then had a letter leave over TLS after the conversation was forgotten and the program had ended. A client's TCP connections now end with a reset, even after a kill, so the system sends nothing more.
 A call that recalls a letter also closes its tunnels, if the letter must not leave or the device is offline (`TestATunnelKeepsNothingOfALetterForADroppedKey`).
 
+A key that a masthead revokes is safe from all three ways, since [the inbox saves nothing](letter-leaves-for-a-revoked-key.md) that was checked against an earlier one than its own. What stays is a key that the source drops by `--new-reporters`, of which the inbox knows nothing.
+
 **Cost.** The client's other circuits then wait for a new tunnel. An observer sees resets where it saw clean ends, on a bridge's connection too.
 
 **Why it stays.** A datagram that the system has taken cannot be called back. Nor can what a proxy or a transport's program has taken. A call that is cancelled before its line is seen to be down leaves its tunnel open. The other ways need links that ask before each repeat of a cell. That was not tried.

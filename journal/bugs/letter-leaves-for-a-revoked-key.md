@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** A letter [begins to leave](../lasting-names.md#readers) only within a second of an answer of the inbox, and stops after a minute without one, or if a masthead cannot be stored. Under an overdue one it waits until its sender agrees.
 A tester of this fix, a model, found that the new beginning got a new timeout, and that a long reply on a slow line kept every answer away for over a minute, so that a send never ended. The timeout now counts on, and a sending call fetches no reply's body.
 
-**Cost.** Under a masthead, a letter on a warm line waits one more round trip, and an upload asks every 10 to 20 s. A script needs `--accept-overdue` to send under an overdue masthead.
+A line that died in mid-letter still delivered what its circuit held, for up to that minute. So each connection of a sending call now names the masthead that its letters were checked against, and an inbox with a later one reads no more of it. It sends that masthead with its refusal, and the source sends again what is still permitted.
+To shorten the minute instead would have ended circuits that are only slow, and left a gap all the same. The inbox's word is no weaker than the source's check, which rests on it too. Each other process of a replicated inbox learns of a masthead within two seconds.
 
-**Test.** `TestAWaitThatBeginsAgainGetsNoNewTimeout`, `TestASendFetchesNoReplyThatWaits`, `TestAnUploadStopsForARevokedKeyAlthoughTheDiskIsFull`, `TestALetterThatWasWrittenOfflineDoesNotLeaveForARevokedKey`, `TestALetterStopsLeavingAfterAMinuteWithoutWordOnTheReporters`, `TestNothingLeavesUnderAnOverdueMastheadUntilItsSenderAgrees`, `TestThePageAsksBeforeALetterLeavesUnderAnOverdueMasthead`
+**Cost.** A new masthead makes each sending connection dial again. Under a masthead, a letter on a warm line waits one more round trip, and an upload asks every 10 to 20 s. A script needs `--accept-overdue` to send under an overdue masthead.
+
+**Test.** `TestALineThatDiesInMidLetterMissesNoRevocation`, `TestAWaitThatBeginsAgainGetsNoNewTimeout`, `TestASendFetchesNoReplyThatWaits`, `TestAnUploadStopsForARevokedKeyAlthoughTheDiskIsFull`, `TestALetterThatWasWrittenOfflineDoesNotLeaveForARevokedKey`, `TestALetterStopsLeavingAfterAMinuteWithoutWordOnTheReporters`, `TestNothingLeavesUnderAnOverdueMastheadUntilItsSenderAgrees`, `TestThePageAsksBeforeALetterLeavesUnderAnOverdueMasthead`
