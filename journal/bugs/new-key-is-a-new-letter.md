@@ -19,4 +19,7 @@ Keeping the drawn keys would let whoever has the file test guesses at every lett
 **The two histories, checked** by the second reader of the replaced tests, a model. They hold, and would even if the first key were kept: the source types the same words in both, and only what it means differs.
 A later loss that names one copy follows from the same pair, since in the second history that copy is a message of its own.
 
+**Asking the user** whether a text is message 2 again does not mend it either. The file could keep that message's name, which confirms no guess, and the name would give the old `id`. But the program must then know that the words are the same, or the service would skip new words that were called saved.
+Any test of that which the program can make, whoever has the file can make on a guess. So the choice is between a repeat, a loss and a file that confirms guesses, and we keep the repeat. This is an argument, and no code was tried.
+
 **What a user can still meet.** What a source sends again under a new key, as at a terminal, is a new message to the service. A later loss can then name one copy although the inbox has the other.

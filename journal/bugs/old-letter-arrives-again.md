@@ -34,4 +34,6 @@ A later reader tried a third way, in which the inbox hands out only the hash bef
 
 **Checked again** by a model that had seen none of this code. The refusal is sound, but it is a choice between two promises. The two programs together could tell, so the README lists the last 1,024 unsealed texts among the wrong answers.
 
+**A trace in the reporter's index** of each deleted tip's tag was considered, and not built. The inbox would save the repeat all the same. The reporter would only not be shown it as new, so words that they had deleted would stay in the inbox unnoticed. It would also miss all that an earlier program or a colleague has deleted.
+
 **What a user can still meet.** A letter that an earlier release has finished is saved once more if it is repeated under its key, and was sealed or was deleted before the upgrade. A reporter is shown it once, and an unsealed one keeps its `id`. For the last 1,024 unsealed texts, source and inbox could tell by joining their secrets, which they refuse because a seized conversation could then confirm guesses at deleted texts.
