@@ -27,6 +27,7 @@ var (
 	ErrOutboxFull = conversation.ErrOutboxFull
 	// ErrUnreadable means that the copy of the outbox's first letter is missing or damaged. Put it back, queue the letter again under its Key, or cancel it.
 	// A letter that was sealed for a key which NewReporters has since dropped gets it too, even in mid-call. Cancel that one and queue it again, or repeat its Send.
+	// If none of its readers is left, use a new Key, since what is saved of it does not leave again under the old one.
 	ErrUnreadable = conversation.ErrUnreadable
 	// ErrLetterCancelled means that another call has cancelled a letter for which Flush was waiting.
 	ErrLetterCancelled = conversation.ErrCancelled

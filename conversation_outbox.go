@@ -21,8 +21,7 @@ type Letter struct {
 	Text  []byte
 	Files []Enclosure
 	// For names the one reporter who can open the text, the files and their names, and so can pass them on. By default, all of a sealed conversation's reporters can.
-	// A letter for another reporter is another letter. So is one that is repeated once all of the first reporters, or the key of the one that it is for, have gone.
-	// No other change makes it new, so use a new Key to have a newcomer get it.
+	// A letter for another reporter is another letter. No change of reporters or of their keys makes it new, so use a new Key to have a newcomer get it.
 	For string
 }
 

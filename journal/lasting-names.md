@@ -18,8 +18,8 @@ The source tries the last list that the earlier release knew, the present one, a
 A conversation that this release has begun never asks. A returning codename always does, since nothing shows which release it has used. If the inbox is too old to answer, a codename uses the earlier names in every visit.
 The question lets whoever has a conversation and a letter's key test a guess at the letter, as sending it does already.
 
-We first let no change of reporters make a letter new. A tester then revoked the only reporter in mid-letter: the advised repeat was called saved, and nobody could open its text.
-So the name changes once all the reporters with whom it began are gone, and a letter for one reporter is named by that one's key. A letter from in between, which a later reporter can open, then arrives again. A codename knows only the changes since its invitation.
+No change of reporters makes a letter new. A tester revoked the only reporter in mid-letter: the advised repeat was called saved, and nobody could open its text.
+For a while the name therefore changed once all the first reporters were gone. But then a tip that had been read and deleted came back under its key, and the promise had to be narrowed. So the advice has changed instead: such a letter takes a new key.
 
 For a removed upload, we first meant to give unsealed files an identity, as sealed ones have. That would have changed the `id` of every file that a restore takes, and dropped the check that the saved bytes are the file's.
 So the inbox now forgets a removal when it is asked to, and the upload begins again under its first key.
@@ -35,4 +35,4 @@ A command stops at a loss, so it would not bring its own letter. Leaving that ou
 
 A letter waited in a dead circuit for minutes, and left before the masthead could come back the other way. Checking only before each write would not have helped, since the write was early.
 So a letter first waits for an answer of the inbox, unless one is under a second old. After a minute without any, the call takes back what its circuits hold and begins again.
-A line that dies in mid-letter can therefore still miss a revocation by a minute.
+What a dead line still delivers within that minute [is refused by the inbox](bugs/letter-leaves-for-a-revoked-key.md), if that has a later masthead.

@@ -57,7 +57,7 @@ func testNoTextLeft(p *tips) {
 	if guess := message.NewChain(state.Secret, message.AttachmentID{}).Next(message.Position{}, []byte(text)); guess == state.Saved {
 		p.Error("the file confirms a guess of the text")
 	}
-	if !regexp.MustCompile(`^version = 7\nstream = \S+\n\n\[saved\]\n(\w+ = \d\n)+\n\[items\]\ncount = \d\nfresh = "[\w-]{32,48}"\n$`).Match(p.read("conversation.toml")) {
+	if !regexp.MustCompile(`^version = 8\nstream = \S+\n\n\[saved\]\n(\w+ = \d\n)+\n\[items\]\ncount = \d\nfresh = "[\w-]{32,48}"\n$`).Match(p.read("conversation.toml")) {
 		p.Errorf("the file holds more than its version, the stream, and its items' numbers and prints:\n%s", p.read("conversation.toml"))
 	}
 }

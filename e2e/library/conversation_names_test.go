@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,17 +54,22 @@ func TestNoChangeOfReportersMakesALetterNew(t *testing.T) {
 	}
 }
 
-func TestALetterThatNoReporterCanOpenIsSealedAgainOnce(t *testing.T) {
+func TestALetterArrivesOnceThoughAllItsReadersHaveGone(t *testing.T) {
 	t.Parallel()
 	p, e, newAlice := newPost(t), newEditor(), testkit.Must(seal.NewKey("alice"))
 	p.invite(e.sign(time.Hour, alice))
-	for _, reporters := range [][]*seal.Key{{alice}, {newAlice}, {newAlice, bob}} {
+	var warnings atomic.Int32
+	p.cfg.OnNotice = func(notice string) { warnings.Add(int32(strings.Count(notice, "under a new key"))) }
+	file := p.onDisk("", 10)
+	for round, reporters := range [][]*seal.Key{{alice}, {newAlice}, {newAlice, bob}} {
 		p.publish(e.sign(time.Hour, reporters...))
 		testkit.Must(0, errors.Join(p.sendFor(p.open(), "", "for all"), p.sendFor(p.open(), "alice", "for alice")))
+		if p.queueAndFlush(file); len(p.held()) != 3 || warnings.Load() != int32(3*round) {
+			t.Fatalf("after %d changes, the inbox has %d parts and the source %d warnings", round, len(p.held()), warnings.Load())
+		}
 	}
-	if p.expectTips(newAlice, "for all", "for alice"); len(p.held()) != 4 {
-		t.Errorf("the inbox has %d parts", len(p.held()))
-	}
+	testkit.Must(0, p.open().Send(testkit.Context(t), letter("new", "for all"), nil))
+	p.expectTips(newAlice, "for all")
 }
 
 func TestAFileKeepsItsIDThoughItsUploadWasRemoved(t *testing.T) {
@@ -121,6 +128,38 @@ func TestWhatWasNamedByItsReadersArrivesOnce(t *testing.T) {
 	p.queueAndFlush(letters()...) // whose OnLoss would fail
 	if after := p.ids(); len(after) != 6 || slices.ContainsFunc(after, func(id inbox.MessageID) bool { return !slices.Contains(before, id) }) {
 		t.Errorf("the inbox had %v, and has %v after a restore", before, after)
+	}
+}
+
+func TestWhatWasNamedByItsReadersOutlastsThemAll(t *testing.T) {
+	t.Parallel()
+	p, _ := namedByReaders(t, "sealed.toml")
+	letters := []lanternpost.Letter{letter("3", "three", "third"), letter("1", "one", "first"), letter("2", "two", "second")}
+	letters[2].For = "bob"
+	testkit.Must(0, p.open().Flush(testkit.Context(t)))
+	p.cfg.NewReporters = true
+	for range seal.MaxReporters + 2 { // which give up more keys than a conversation remembers
+		p.invite(seal.Masthead{Reporters: seal.Cards{testkit.Must(seal.NewKey("alice")).Card(), testkit.Must(seal.NewKey("bob")).Card()}})
+		p.open()
+	}
+	if p.queueAndFlush(letters...); len(p.held()) != 6 {
+		t.Errorf("the inbox has %d parts", len(p.held()))
+	}
+}
+
+// The seventh release refuses a field that it does not know, and looks only for a later version to say why.
+func TestAChangedConversationOfTheSeventhReleaseShowsThatItIsNewer(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"sealed.toml", "unsealed.toml"} {
+		p, _ := namedByReaders(t, name)
+		hasVersion := func(number string) bool {
+			return strings.HasPrefix(string(testkit.Must(os.ReadFile(p.cfg.Path))), "version = "+number+"\n")
+		}
+		if !hasVersion("7") {
+			t.Fatalf("%s is not of that release", name)
+		} else if p.queueAndFlush(letter("5", "five")); !hasVersion("8") {
+			t.Errorf("%s passes for one that the seventh release can read", name)
+		}
 	}
 }
 

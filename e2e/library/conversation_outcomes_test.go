@@ -106,7 +106,7 @@ func TestASavedFileIsNotSentAgainBehindManyOthers(t *testing.T) {
 	}
 }
 
-func TestARepeatSealsItsSavedFileForANewReporter(t *testing.T) {
+func TestASavedFileReachesANewReporterOnlyUnderANewKey(t *testing.T) {
 	t.Parallel()
 	p := newPost(t)
 	p.cfg.Invitation = invitationTo(p.cfg.Inbox, alice)
@@ -116,6 +116,10 @@ func TestARepeatSealsItsSavedFileForANewReporter(t *testing.T) {
 	}
 	p.dropAlice()
 	p.cfg.Invitation = nil
+	if testkit.Must(0, talk.Send(testkit.Context(t), tip, nil)); len(p.held()) != 1 {
+		t.Errorf("the inbox has %d parts", len(p.held()))
+	}
+	tip.Key = "new"
 	testkit.Must(0, talk.Send(testkit.Context(t), tip, nil))
 	p.expectTips(bob, "1 1")
 }

@@ -62,9 +62,10 @@ type Courier struct {
 	SendCall
 	File *File
 
-	direct   *Sending       // the letter of a Send
-	told     map[Saved]bool // under the present count of losses; nil unless it is a Send
-	firstTry bool           // nothing of the conversation has ever left
+	direct     *Sending       // the letter of a Send
+	told       map[Saved]bool // under the present count of losses; nil unless it is a Send
+	firstTry   bool           // nothing of the conversation has ever left
+	toldOrphan bool           // that a repeat may have no reader left
 	// onWhole, if it is set, is given the letters whose last files have just been told as saved.
 	onWhole func([]*Sending) error
 }
@@ -158,6 +159,9 @@ func (c *Courier) sendTexts(ctx context.Context, letters []*Sending) (int, error
 		if receipt := (Saved{Letter: letters[i].Letter(), Message: saved[i].entry.Number}); !c.told[receipt] {
 			if saved[i].place != receipt.Message && receipt.Letter == "" {
 				c.Notice("The inbox already had this text under this key, so it was not delivered again.")
+			}
+			if saved[i].place != receipt.Message {
+				c.noteRepeat(letters[i])
 			}
 			err = c.tell(receipt)
 		}

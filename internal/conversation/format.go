@@ -9,7 +9,7 @@ import (
 	"lanternpost/internal/message"
 )
 
-const version = 7
+const version = 8
 
 // document is the file's TOML. A locked one has only Version, Salt, Owner and Sealed,
 // which opens to an unlocked document.

@@ -12,12 +12,12 @@ import (
 )
 
 // A part's name follows from its letter's key, its content and the reporter whom the letter is For. No change of reporters
-// alters it while one of them may be able to open the saved copy. Earlier releases named a sealed part by all its readers, and gave a
+// alters it. Earlier releases named a sealed part by all its readers, and gave a
 // file whose upload was removed another name. So where one of them may have sent a part, it goes under whichever name the ledger knows.
 
 // naming is what a sealed conversation's names need of its past. It has digests of cards.
 type naming struct {
-	// Founders have been reporters ever since Generation began, which is empty at first. It ends once none of them is left.
+	// Founders have been reporters ever since Generation began, which is empty at first. It ends once none of them is left, and is in no name.
 	Founders   []string `toml:"founders"`
 	Generation string   `toml:"generation,omitempty"`
 	// Earlier is nil unless an earlier release may have sealed letters, and then has the last reporters that it knew.
@@ -35,10 +35,6 @@ func (c *Conversation) digestsOf(cards seal.Cards) (digests []string) {
 	return digests
 }
 
-func (c *Conversation) generationOf(founders seal.Cards) string {
-	return strings.Join(c.digestsOf(founders), "")
-}
-
 // followFounders follows each change of reporters.
 func (c *Conversation) followFounders() {
 	n, present := &c.naming, c.digestsOf(c.Reporters)
@@ -46,7 +42,7 @@ func (c *Conversation) followFounders() {
 	if n.Founders = slices.DeleteFunc(slices.Clone(n.Founders), func(card string) bool { return !slices.Contains(present, card) }); len(n.Founders) > 0 {
 		return
 	} else if n.Founders = present; !isFirst {
-		n.Generation = c.generationOf(c.Reporters)
+		n.Generation = strings.Join(present, "")
 	}
 }
 
@@ -105,24 +101,29 @@ func (s *Sending) isNamedByReaders() bool { return s.Letter() != "" && !s.queued
 // ownAudience is the one that the letter has unless the ledger knows another. A file that an earlier release has used keeps to
 // that one's names, since a part may still be on its way under them.
 func (s *Sending) ownAudience() string {
-	n := s.file.naming
-	switch keeps := n.Earlier != nil && !s.file.InMemory(); {
-	case s.isNamedByReaders() || keeps && s.For != "":
+	if s.isNamedByReaders() {
 		return fmt.Sprint(s.readers)
-	case keeps && n.Generation == "":
-		return fmt.Sprint(s.file.lastEarlierReaders())
+	} else if s.file.naming.Earlier == nil || s.file.InMemory() {
+		return s.lastingAudience()
 	}
-	return s.lastingAudience()
+	readers := s.file.lastEarlierReaders()
+	if s.For != "" {
+		readers = readers.Named(s.For)
+	}
+	if len(readers) == 0 {
+		return s.lastingAudience()
+	}
+	return fmt.Sprint(readers)
 }
 
 func (s *Sending) lastingAudience() string {
 	if s.For != "" {
-		return fmt.Sprint("for ", s.readers)
+		return "only for " + s.For
 	}
-	return "for all" + s.file.naming.Generation
+	return "for all"
 }
 
-// audiences returns its own, and then the others under which one of its readers may have a copy.
+// audiences returns its own, and then the others under which the inbox may have had it.
 func (s *Sending) audiences(earlier []seal.Cards) (all []string) {
 	add := func(audience string) {
 		if !slices.Contains(all, audience) {
@@ -135,13 +136,30 @@ func (s *Sending) audiences(earlier []seal.Cards) (all []string) {
 		add(fmt.Sprint(s.readers))
 	}
 	for _, readers := range earlier {
-		if s.For != "" || !slices.ContainsFunc(readers, func(card seal.Card) bool { return slices.Contains(s.readers, card) }) {
-			continue
-		} else if add(fmt.Sprint(readers)); s.file.InMemory() { // another visit may have seen all its first reporters go
-			add("for all" + s.file.generationOf(readers))
+		if s.For != "" {
+			readers = readers.Named(s.For)
+		}
+		if len(readers) > 0 {
+			add(fmt.Sprint(readers))
 		}
 	}
 	return all
+}
+
+// mayHaveLostItsReaders reports whether no present key may open what an earlier try of the letter has had saved.
+func (s *Sending) mayHaveLostItsReaders() bool {
+	if s.For != "" {
+		return len(s.file.formerReporters.Named(s.For)) > 0
+	}
+	return s.file.naming.Generation != ""
+}
+
+// noteRepeat follows the receipt of a part that the inbox had had before.
+func (c *Courier) noteRepeat(letter *Sending) {
+	if letter.mayHaveLostItsReaders() && !c.toldOrphan {
+		c.toldOrphan = true
+		c.Notice("Warning: the inbox already had some of this letter under this key, and that may be sealed only for keys which the newsroom has since given up. To be sure that the present reporters get it, send it under a new key.")
+	}
 }
 
 func (c *Conversation) lastEarlierReaders() (last seal.Cards) {

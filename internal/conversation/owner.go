@@ -47,7 +47,7 @@ func (c *Conversation) ownerUnder(salt string) string {
 	return base64.StdEncoding.EncodeToString(tag[:])
 }
 
-// MakeRecognisable lets CheckOwn know the file under any later passphrase. The file keeps its version.
+// MakeRecognisable lets CheckOwn know the file under any later passphrase. A file from before version 7, which has no body, keeps its version.
 func (f *File) MakeRecognisable() error {
 	if !f.lacksOwnerSecret() {
 		return nil
@@ -55,7 +55,7 @@ func (f *File) MakeRecognisable() error {
 	return f.alone(func() error {
 		if err := f.Reload(); err != nil || !f.lacksOwnerSecret() {
 			return err
-		} else if rand.Read(f.ownerSecret[:]); f.version == version {
+		} else if rand.Read(f.ownerSecret[:]); f.version >= 7 {
 			return f.store(f.key)
 		}
 		d, err := readDocument(f.path)

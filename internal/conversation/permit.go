@@ -17,6 +17,9 @@ var (
 	// A copy has only envelopes, so it cannot be sealed anew.
 	errFormerKey     = fmt.Errorf("a queued letter is %w: cancel it, and queue it again", ErrFormerKey)
 	errSentFormerKey = fmt.Errorf("the letter was stopped, since it is %w", ErrFormerKey)
+	errNoReaderLeft  = fmt.Errorf("a queued letter is %w: cancel it, and queue it again under a new key", ErrNoReaderLeft)
+	// ErrNoReaderLeft is the ErrFormerKey of a letter that no present reporter can open. A repeat under its key would leave out what is saved of it.
+	ErrNoReaderLeft = fmt.Errorf("%w, and for no other", ErrFormerKey)
 	// ErrFormerKey is why a letter must not leave. That key may be lost, or a thief's.
 	ErrFormerKey = fmt.Errorf("sealed for a reporter's key that the conversation has given up%.0w", ErrUnreadable)
 	// ErrFormerReporters means that an invitation would take the conversation back to such a key.
@@ -33,11 +36,16 @@ func (c *Conversation) hasGivenUp(readers seal.Cards) bool {
 }
 
 func (s *Sending) checkReaders(c *Conversation) error {
-	switch {
+	hasReader := slices.ContainsFunc(s.readers, func(card seal.Card) bool { return slices.Contains(c.Reporters, card) })
+	switch queued := s.Letter() != ""; {
 	case !c.hasGivenUp(s.readers):
 		return nil
-	case s.Letter() != "":
+	case queued && hasReader:
 		return errFormerKey
+	case queued:
+		return errNoReaderLeft
+	case !hasReader:
+		return fmt.Errorf("the letter was stopped, since it is %w", ErrNoReaderLeft)
 	}
 	return errSentFormerKey
 }

@@ -26,7 +26,9 @@ func (c *Conversation) TakeReporters(m seal.Masthead) {
 	isKept := func(card seal.Card) bool { return slices.Contains(m.Reporters, card) }
 	c.Newsroom = Newsroom{Stamp: m.Stamp}
 	former := slices.DeleteFunc(slices.Concat(c.formerReporters, c.Reporters), isKept)
-	c.Reporters, c.formerReporters = m.Reporters, former[max(0, len(former)-maxFormerReporters):]
+	oldest := max(0, len(former)-maxFormerReporters)
+	inNames := slices.DeleteFunc(c.lastEarlierReaders(), func(card seal.Card) bool { return !slices.Contains(former[:oldest], card) })
+	c.Reporters, c.formerReporters = m.Reporters, append(inNames, former[oldest:]...)
 	c.followFounders()
 }
 

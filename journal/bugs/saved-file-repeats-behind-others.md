@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A repeat gives the receipt that its record has, if [the file's content](repeat-calls-changed-content-saved.md) and its reporters' keys are unchanged and no loss has come between. The conversation keeps the numbers of all the files that the inbox recognises. A file whose receipt never came is [still at risk](send-repeats.md).
 
-**Test.** `TestASavedFileIsNotSentAgainBehindManyOthers`. `TestARepeatSealsItsSavedFileForANewReporter` guards one of the conditions.
+**Test.** `TestASavedFileIsNotSentAgainBehindManyOthers`. `TestASavedFileReachesANewReporterOnlyUnderANewKey` guards one of the conditions.
 
 **Cost.** One more field in version 6 of the conversation's file, and up to 11 kB of numbers.

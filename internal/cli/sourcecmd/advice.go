@@ -77,6 +77,8 @@ func (g given) adviceFor(err error, answered bool, again string) string {
 		return "Nothing was sent, and the same command would get the same answer. Run it with the --key that you choose"
 	case errors.Is(err, lanternpost.ErrNoReporter):
 		return "Nothing was sent. Choose another reporter, or all of them"
+	case errors.Is(err, conversation.ErrNoReaderLeft):
+		return "No present reporter can open what is saved of it. Send it again as a new letter, with a new --key if you gave one"
 	case errors.Is(err, lanternpost.ErrOverdue):
 		return "Look for a new invitation, or wait. To send all the same, add --accept-overdue. " + then
 	case errors.Is(err, conversation.ErrReturned):

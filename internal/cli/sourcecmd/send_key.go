@@ -46,7 +46,7 @@ func (c *SendCommand) sendUnderDrawnKey(s *source, letter lanternpost.Letter) (a
 	}
 	defer key.Release()
 	letter.Key = key.Key
-	if err := c.deliver(s, letter); errors.Is(err, lanternpost.ErrRefused) && key.IsNew && key.Erase() == nil {
+	if err := c.deliver(s, letter); (errors.Is(err, lanternpost.ErrRefused) && key.IsNew || errors.Is(err, conversation.ErrNoReaderLeft)) && key.Erase() == nil {
 		return sendAgain, err
 	} else if err != nil {
 		return sendAgainAndSaySo, err
