@@ -59,6 +59,9 @@ type parcel struct {
 
 func (f forward) Run(ctx context.Context) error {
 	hugepages.Use(hugepages.NoLimit)
+	if !f.Library { // which fits them itself
+		go fitThreads()
+	}
 	in, err := f.open(ctx)
 	if err != nil {
 		return err

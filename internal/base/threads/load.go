@@ -1,9 +1,6 @@
 package threads
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 // Load follows how much is in use of the CPU that this process could have. It is for one goroutine at a time.
 type Load struct {
@@ -16,7 +13,7 @@ type Load struct {
 // the last call, if that is more. Only the second shows a container's quota.
 func (l *Load) Share(now time.Time) float64 {
 	used := CPUTime()
-	own := (used - l.used).Seconds() / max(now.Sub(l.at), time.Millisecond).Seconds() / float64(runtime.GOMAXPROCS(0))
+	own := (used - l.used).Seconds() / max(now.Sub(l.at), time.Millisecond).Seconds() / float64(allowance())
 	l.at, l.used = now, used
 	return min(1, max(own, l.machine.Busy(now)))
 }
