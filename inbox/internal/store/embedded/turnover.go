@@ -31,7 +31,7 @@ func (d *database) turnOver(ctx context.Context, commits uint64) bool {
 			newest = max(newest, fileNumber(name))
 		}
 	}
-	for flushes := 0; err == nil && flushes < mostFlushes && d.commits.Load() > commits; flushes++ {
+	for flushes := 0; err == nil && flushes < mostFlushes && d.commitHeld() == nil && d.commits.Load() > commits; flushes++ {
 		commits = d.commits.Load()
 		err = d.use(func(db *pebble.DB) error { return d.flush(ctx, db) })
 		if current, _ := d.disk.witness.manifest(); err == nil && fileNumber(current) > newest {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,5 +53,49 @@ func TestABusyStoreErasesWithoutClosing(t *testing.T) {
 	}
 	if !stayedOpen {
 		t.Error("every erasing closed the database")
+	}
+}
+
+// hookedDisk tells of each table that is begun.
+type hookedDisk struct {
+	roomyDisk
+	begun func()
+}
+
+func (d hookedDisk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isTable(path) {
+		d.begun()
+	}
+	return d.roomyDisk.Create(path, category)
+}
+
+func TestABusyReplicaHoldsItsWritesWhileItErases(t *testing.T) {
+	t.Parallel()
+	var u *Unsynced
+	var applied, unheld atomic.Int64
+	apply := func() {
+		before := u.db.commits.Load()
+		testkit.Must(0, u.Apply([]kv.Pair{{Key: fmt.Append(nil, "c", applied.Add(1)), Value: []byte{1}}}))
+		unheld.Add(int64(u.db.commits.Load() - before))
+	}
+	var busy atomic.Bool
+	disk := hookedDisk{roomyDisk{vfs.NewMem()}, func() {
+		if busy.Load() {
+			apply()
+		}
+	}}
+	u = testkit.Must(OpenUnsynced(disk, "", MaxMemory, slog.New(slog.DiscardHandler)))
+	defer u.Close()
+	stayedOpen := false
+	for range 6 {
+		apply()
+		before := u.db.db
+		busy.Store(true)
+		testkit.Must(0, u.Reclaim(t.Context()))
+		busy.Store(false)
+		stayedOpen = stayedOpen || u.db.db == before
+	}
+	if rows := testkit.Must(u.Scan(t.Context(), []byte("c"), []byte("d"), 1000)); unheld.Load() > 0 || !stayedOpen || len(rows) != int(applied.Load()) {
+		t.Errorf("%d of %d writes went straight to Pebble, and %d are there; it stayed open: %v", unheld.Load(), applied.Load(), len(rows), stayedOpen)
 	}
 }
