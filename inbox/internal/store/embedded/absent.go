@@ -32,7 +32,7 @@ type absences struct {
 
 	mu            sync.Mutex
 	current, next keyFilter // the second is being made
-	misses        int64
+	misses, size  int64     // since the last was made, and the tables' bytes then
 	making        bool
 }
 
@@ -99,7 +99,7 @@ func (d *database) getUnlessAbsent(key []byte) ([]byte, error) {
 	if value == nil && err == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if a.misses++; !a.making && a.misses > leastMisses+d.disk.usage.tables.Load()/bytesForAMiss {
+		if a.misses++; !a.making && a.misses > leastMisses+a.size/bytesForAMiss {
 			a.making = true
 			go d.makeFilter()
 		}
@@ -126,7 +126,7 @@ func (d *database) makeFilter() {
 	if err == nil {
 		a.current = a.next
 	}
-	a.next, a.misses, a.making = nil, 0, false
+	a.next, a.misses, a.size, a.making = nil, 0, size, false
 }
 
 // bytesIn returns about how much of Pebble's files some tables take.

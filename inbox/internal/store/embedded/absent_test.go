@@ -55,8 +55,12 @@ func TestMostReadsOfMissingRowsTouchNoTable(t *testing.T) {
 	for number := range rows {
 		writes = append(writes, kv.Pair{Key: hashKey(number), Value: []byte{1}})
 	}
+	for blob := range 8 { // a backlog does not put the filter off
+		testkit.Must(0, change(t, d, blob, true))
+	}
 	testkit.Must(0, d.Update(t.Context(), func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: writes}, nil }))
 	testkit.Must(0, d.Reclaim(t.Context()))
+	testkit.Must(d.Free())
 	blocksFor := func(first, count int) int64 {
 		before := d.db.Metrics().BlockCache
 		for number := first; number < first+count; number++ {

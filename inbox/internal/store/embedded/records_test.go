@@ -3,9 +3,12 @@ package embedded
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"reflect"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/internal/base/kv"
 	"lanternpost/internal/testkit"
@@ -55,7 +58,7 @@ func TestATransactionReadsWhatWasLastWritten(t *testing.T) {
 func TestAScanOfTheLogIsTheSameThroughTheCache(t *testing.T) {
 	db := testkit.Must(newDisk(t, 1<<30).open()).(*database)
 	defer db.Close()
-	db.records.capacity = 60 * recordCost
+	db.records.capacity = 120 * recordCost
 	random := rand.New(rand.NewPCG(3, 4))
 	key := func() []byte { return []byte{0: kv.LogTable, 8: byte(random.IntN(40))} }
 	for i := range 1000 {
@@ -77,8 +80,28 @@ func TestTheRecordCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
 	for i := range 10 * most {
 		testkit.Must(from.Get(t.Context(), busy, []byte{'A', byte(i), byte(i >> 8)}))
 		db.Peek(func(held kv.Reader) { testkit.Must(held.Get(t.Context(), busy)) })
-		if held := len(db.records.young) + len(db.records.old); held > most {
+		if held := len(db.records.lasting.young) + len(db.records.lasting.old); held > most {
 			t.Fatalf("it holds %d records", held)
 		}
+	}
+}
+
+func TestABacklogPushesNoRecordOutOfTheCache(t *testing.T) {
+	db := testkit.Must(Open(roomyDisk{vfs.NewMem()}, "", MaxMemory, slog.New(slog.DiscardHandler))).(*database)
+	defer db.Close()
+	const most = 100
+	db.records.capacity = most * recordCost
+	record := []byte("c record")
+	testkit.Must(db.Cached().Get(t.Context(), record))
+	for i := range 5 * most {
+		testkit.Must(0, put(t, db, string([]byte{kv.LogTable, byte(i >> 8), byte(i)}), []byte{1}))
+	}
+	db.Peek(func(held kv.Reader) {
+		if _, err := held.Get(t.Context(), record); err != nil {
+			t.Error(err)
+		}
+	})
+	if held := len(db.records.passing.young) + len(db.records.passing.old); held > most/2 {
+		t.Errorf("it holds %d messages", held)
 	}
 }
