@@ -14,3 +14,10 @@ func For(ctx context.Context, length time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// ToBeat returns the time until the clock next shows a multiple of a period, which is from a half to one and a half of those.
+// Waking an idle process costs more than a heartbeat does, so all that send one, on every machine, do best to wake together.
+func ToBeat(period time.Duration) time.Duration {
+	now := time.Now()
+	return now.Round(period).Add(period).Sub(now)
+}

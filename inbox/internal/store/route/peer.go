@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternpost/inbox/internal/pause"
 )
 
 const (
@@ -79,7 +81,7 @@ func (p *peer) receive(class Class, frame []byte) {
 
 func (p *peer) run() {
 	defer p.endSession()
-	ticks, rest := time.NewTicker(tick), time.NewTimer(pace) // in virtual time, timers of 0 crash the race detector
+	ticks, rest := time.NewTimer(pause.ToBeat(tick)), time.NewTimer(pace) // in virtual time, timers of 0 crash the race detector
 	defer ticks.Stop()
 	defer rest.Stop()
 	p.startAgain()
@@ -88,15 +90,16 @@ func (p *peer) run() {
 		case <-p.arrived:
 			p.readAll()
 		case <-ready:
-			if pause := p.write(); pause > 0 {
+			if wait := p.write(); wait > 0 {
 				ready = nil
-				rest.Reset(pause)
+				rest.Reset(wait)
 			}
 		case <-p.soon.C:
 			nudge(p.ready)
 		case <-rest.C:
 			ready = p.ready
 		case <-ticks.C:
+			ticks.Reset(pause.ToBeat(tick))
 			p.onTick()
 		case <-p.stop:
 			return
@@ -105,7 +108,7 @@ func (p *peer) run() {
 }
 
 // write sends what waits, and returns how long to let more gather.
-func (p *peer) write() (pause time.Duration) {
+func (p *peer) write() (wait time.Duration) {
 	if p.session == nil {
 		return 0
 	}
@@ -113,9 +116,9 @@ func (p *peer) write() (pause time.Duration) {
 	if items == 0 {
 		return 0
 	} else if items > 1 {
-		pause = pace
+		wait = pace
 	}
-	return max(pause, p.writes.Reserve().Delay())
+	return max(wait, p.writes.Reserve().Delay())
 }
 
 func (p *peer) readAll() {
