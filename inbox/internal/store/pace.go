@@ -6,7 +6,7 @@ import (
 )
 
 // A replicated commit costs three syncs and several packets, however little it holds. So a machine that is short of CPU
-// has a beat. Its shards commit once in that, and all at the same moment, which lets them share packets. See journal/the-beat.md.
+// has a beat. Each shard commits once in that, at a moment of its own, so that they do not queue for the disk. See journal/the-beat.md.
 const (
 	// There is none up to easyLoad of the CPU. It grows with the square of what is beyond that, to longestBeat at fullLoad.
 	longestBeat        = 40 * time.Millisecond
@@ -47,5 +47,5 @@ func (p *pace) rest(group []*operation, took time.Duration, now time.Time) time.
 		p.beat = time.Duration(min(float64(longestBeat)*shortage*shortage, float64(worthOfOne)*max(0, operations-calmOperations))).Truncate(time.Millisecond)
 		p.window, p.operations = now, 0
 	}
-	return now.Add(-took).Truncate(p.beat).Add(p.beat).Sub(now)
+	return p.beat - took
 }
