@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -135,22 +137,32 @@ func (s *Server) postClear(_ http.ResponseWriter, r *http.Request) (any, error) 
 		Changed bool           `json:"changed"` // since it was shown
 	}
 	failures := make(chan leftSource, len(given.Marks))
-	var calls errgroup.Group
-	calls.SetLimit(clearedAtOnce)
-	for id, mark := range given.Marks {
-		calls.Go(func() (err error) {
-			if given.Delete {
-				err = s.desk.Delete(r.Context(), id, mark, given.Ban)
-			} else {
-				err = s.desk.Within(reporter.Shown{Mark: mark}).Ban(r.Context(), id, given.Ban)
-			}
-			if err != nil {
-				failures <- leftSource{id, reporter.NameOf(id), explain(err), errors.Is(err, reporter.ErrChanged)}
-			}
-			return nil
-		})
+	ctx := r.Context()
+	each := func(ids []inbox.StreamID, do func(id inbox.StreamID, mark string) error) {
+		var calls errgroup.Group
+		calls.SetLimit(clearedAtOnce)
+		for _, id := range ids {
+			calls.Go(func() error {
+				if err := do(id, given.Marks[id]); err != nil {
+					failures <- leftSource{id, reporter.NameOf(id), explain(err), errors.Is(err, reporter.ErrChanged)}
+				}
+				return nil
+			})
+		}
+		_ = calls.Wait() // each has told of its own failure
 	}
-	_ = calls.Wait() // each has told of its own failure
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(given.Marks)), reporter.MostClaimed) {
+		if !given.Delete {
+			each(ids, func(id inbox.StreamID, mark string) error {
+				return s.desk.Within(reporter.Shown{Mark: mark}).Ban(ctx, id, given.Ban)
+			})
+		} else if claim, err := s.desk.Claim(ctx, ids...); err != nil {
+			each(ids, func(inbox.StreamID, string) error { return err })
+		} else {
+			each(ids, func(id inbox.StreamID, mark string) error { return claim.Delete(ctx, id, mark, given.Ban) })
+			claim.Release(ctx)
+		}
+	}
 	close(failures)
 	left := []leftSource{}
 	for failure := range failures {

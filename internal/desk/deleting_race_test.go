@@ -1,8 +1,11 @@
 package desk
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -63,5 +66,24 @@ func TestADeletionLeavesNoClaim(t *testing.T) {
 	testkit.Must(0, a.Delete(n.ctx, s.id, a.list()[0].Mark, false))
 	if notes := testkit.Must(reporter.Replies(n.ctx, a.Remote, inbox.NotesStream)); len(notes) > 0 {
 		t.Errorf("%d notes stay", len(notes))
+	}
+}
+
+func TestSourcesThatAreDeletedTogetherShareAClaim(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, marks := n.seat(alice, true), map[inbox.StreamID]string{}
+	for range 3 {
+		n.newSource().send("", "lottery")
+	}
+	for _, source := range a.list() {
+		marks[source.Stream.ID] = source.Mark
+	}
+	server, stop := a.serve()
+	defer stop()
+	body := testkit.Must(json.Marshal(map[string]any{"marks": marks, "delete": true}))
+	testkit.Must(server.postClear(nil, httptest.NewRequestWithContext(n.ctx, http.MethodPost, "/", bytes.NewReader(body))))
+	if notes := testkit.Must(a.Remote.Replies(n.ctx, inbox.NotesStream, 0, 0)); len(notes) != 1 || !notes[0].Withdrawn || len(a.list()) > 0 {
+		t.Errorf("it has left %d notes and %d sources", len(notes), len(a.list()))
 	}
 }

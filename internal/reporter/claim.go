@@ -7,16 +7,20 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternpost/inbox"
+	"lanternpost/internal/seal"
 )
 
 // The notes and a source's tips are in different shards, so the inbox cannot make a deletion depend on a note.
 // A deletion and a Take therefore each write a note first, and then read the other's. At least one of them gives way.
 
 const (
-	// claimLife is how long the claim of a program that has died keeps colleagues from taking its source.
+	// MostClaimed is how many sources should share a claim. A withdrawn note keeps its number, which every reading of the notes passes.
+	MostClaimed = 256
+	// claimLife is how long the claim of a program that has died keeps colleagues from taking its sources.
 	claimLife = 5 * time.Minute
 	// claimRenewal leaves the rest of claimLife for slow calls and wrong clocks.
 	claimRenewal = time.Minute
@@ -26,55 +30,48 @@ const (
 
 var errTipsGone = fmt.Errorf("some of this source's tips have just been deleted, so look again%.0w", ErrOvertaken)
 
-// Claim tells colleagues that a source is being deleted. It is not safe for concurrent use.
+// Claim tells colleagues that some sources are being deleted. It is safe for concurrent use.
 type Claim struct {
-	thread *Thread
-	made   time.Time
-	notes  []Note
+	desk    *Desk
+	streams []inbox.StreamID
+
+	mu    sync.Mutex
+	made  time.Time
+	notes []Note
 }
 
-// Claim precedes a deletion. It fails with ErrChanged unless the notes about the source are still the Thread's. Call Release in the end.
-func (t *Thread) Claim(ctx context.Context) (*Claim, error) {
-	c := &Claim{thread: t}
-	if err := c.Keep(ctx); err != nil {
-		c.Release(ctx)
-		return nil, err
-	}
-	return c, nil
+// Claim precedes the last look at the notes before a deletion. Call Release in the end.
+func (d *Desk) Claim(ctx context.Context, streams ...inbox.StreamID) (*Claim, error) {
+	c := &Claim{desk: d, streams: streams}
+	return c, c.Keep(ctx)
 }
 
-// Keep precedes each further step of the deletion, and renews the claim if that is due.
+// Keep precedes each step of the deletion, and renews the claim if that is due. It fails with ErrChanged if the claim may have run out.
 func (c *Claim) Keep(ctx context.Context) error {
-	t, now := c.thread, time.Now().Round(0) // by the wall clock, which runs on while a laptop sleeps
-	if now.Sub(c.made).Abs() < claimRenewal {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now().Round(0) // by the wall clock, which runs on while a laptop sleeps
+	if age := now.Sub(c.made).Abs(); age < claimRenewal {
 		return nil
-	}
-	if err := c.post(ctx, now); err != nil {
-		return err
-	} else if err := t.desk.readNewNotes(ctx); err != nil {
-		return err
-	}
-	isNews := func(note Note) bool {
-		return !note.Deleting && !slices.ContainsFunc(t.notes, func(known Note) bool { return isSameNote(known, note) })
-	}
-	if slices.ContainsFunc(t.desk.Thread(t.stream).notes, isNews) {
+	} else if c.notes != nil && age > claimLife-claimRenewal {
 		return ErrChanged
+	} else if err := c.post(ctx, now); err != nil {
+		return err
 	}
 	c.made = now
 	return nil
 }
 
-// post needs no word on an overdue masthead, since its readers can open the tips, and learn only that those are going.
+// post needs no word on an overdue masthead, since any token can see which streams go.
 func (c *Claim) post(ctx context.Context, now time.Time) error {
-	t := c.thread
-	sharers, _ := t.sharers()
-	sharers, err := t.desk.unrevoked(ctx, sharers)
-	if len(sharers) == 0 || err != nil {
+	d := c.desk
+	colleagues, err := d.unrevoked(ctx, without(d.Colleagues, seal.Cards{d.key.Card()}))
+	if len(colleagues) == 0 || err != nil {
 		return err
-	} else if err := t.desk.checkMayDelete(ctx); err != nil {
+	} else if err := d.checkMayDelete(ctx); err != nil {
 		return err
 	}
-	note, err := t.postFor(ctx, rand.Text(), Said{About: t.stream, StreamProof: t.proof, Written: now.UTC().Truncate(time.Second), Deleting: true}, sharers)
+	note, err := d.Thread(inbox.NotesStream).postFor(ctx, rand.Text(), Said{Written: now.UTC().Truncate(time.Second), Deleting: c.streams}, colleagues)
 	if err == nil {
 		c.notes = append(c.notes, note)
 	} else if errors.Is(err, inbox.ErrFull) || errors.Is(err, inbox.ErrQuota) { // no Take has room either, and only deleting makes any
@@ -83,13 +80,30 @@ func (c *Claim) post(ctx context.Context, now time.Time) error {
 	return err
 }
 
-// Release lets colleagues take what is left of the source.
+// Release lets colleagues take what is left of the sources. It also withdraws the claims that have run out.
 func (c *Claim) Release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releasePatience)
 	defer cancel()
-	for _, note := range c.notes {
-		_ = c.thread.remote.Proving(note.Proof).Withdraw(ctx, inbox.NotesStream, note.Ref) // or else it runs out
+	c.desk.mu.Lock()
+	known := c.desk.index.Notes
+	c.desk.mu.Unlock()
+	over := slices.DeleteFunc(slices.Clone(known), func(note Note) bool { return note.Deleting == nil || time.Since(note.Written) < claimLife })
+	for _, note := range slices.Concat(c.notes, over) {
+		_ = c.desk.Remote.Proving(note.Proof).Withdraw(ctx, inbox.NotesStream, note.Ref) // or else it runs out
 	}
+}
+
+// CheckNotes fails with ErrChanged if a note about the source has come since the Thread was made.
+func (t *Thread) CheckNotes(ctx context.Context) error {
+	isNews := func(note Note) bool {
+		return note.Deleting == nil && !slices.ContainsFunc(t.notes, func(known Note) bool { return isSameNote(known, note) })
+	}
+	if err := t.desk.readNewNotes(ctx); err != nil {
+		return err
+	} else if slices.ContainsFunc(t.desk.Thread(t.stream).notes, isNews) {
+		return ErrChanged
+	}
+	return nil
 }
 
 // checkMayDelete asks to withdraw a note that cannot exist, since a token without that right could not withdraw its claim.
@@ -103,14 +117,10 @@ func (d *Desk) checkMayDelete(ctx context.Context) error {
 	return nil
 }
 
-func (t *Thread) isColleaguesClaim(note Note) bool {
-	return note.Deleting && note.Signer != t.desk.me && time.Since(note.Written).Abs() < claimLife
-}
-
 // checkUnclaimed fails while a colleague is deleting the source.
 func (t *Thread) checkUnclaimed() error {
 	for _, note := range t.standing().notes {
-		if note.counts && t.isColleaguesClaim(note.Note) {
+		if note.counts && note.Deleting != nil && note.Signer != t.desk.me && time.Since(note.Written).Abs() < claimLife {
 			return fmt.Errorf("%s has begun to delete this source, so look again%.0w", note.by, ErrOvertaken)
 		}
 	}

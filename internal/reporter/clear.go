@@ -56,19 +56,24 @@ func (t *Thread) ban(ctx context.Context, banned bool) error {
 // Delete deletes the tips that a [History.Mark] covers, with the replies and the notes about them, if the source still has that mark.
 // With ban, it first shuts the source out.
 func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban bool) error {
-	if mark == "" {
-		return ErrChanged
-	}
-	t, history, err := d.Within(Shown{Mark: mark}).look(ctx, id)
-	if err != nil {
-		return err
-	}
-	claim, err := t.Claim(ctx)
+	claim, err := d.Claim(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer claim.Release(ctx)
-	if ban {
+	return claim.Delete(ctx, id, mark, ban)
+}
+
+// Delete is [Desk.Delete] for one of the claim's sources.
+func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, ban bool) error {
+	if mark == "" {
+		return ErrChanged
+	}
+	t, history, err := c.desk.Within(Shown{Mark: mark}).look(ctx, id)
+	if err == nil {
+		err = c.Keep(ctx)
+	}
+	if err == nil && ban {
 		err = t.ban(ctx, true)
 	}
 	if err != nil {
@@ -85,7 +90,7 @@ func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban b
 			others++
 		} else if e.Kind == KindTip {
 			own++
-			if err := claim.Keep(ctx); err != nil {
+			if err := c.Keep(ctx); err != nil {
 				return err
 			} else if err := t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref); errors.Is(err, inbox.ErrForbidden) {
 				refusal = err
@@ -111,7 +116,7 @@ func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
 		}
 	}
 	for _, note := range t.notes {
-		if others > 0 && note.Turn > 0 && len(note.To) > 1 || t.isColleaguesClaim(note) {
+		if others > 0 && note.Turn > 0 && len(note.To) > 1 || note.Deleting != nil {
 			continue
 		}
 		if err := t.remote.Proving(note.Proof).Withdraw(ctx, inbox.NotesStream, note.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {

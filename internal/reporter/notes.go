@@ -31,8 +31,8 @@ type Said struct {
 	Owner  string   `json:"owner,omitzero"`
 	Handed []string `json:"handed,omitzero"` // the envelopes whose keys Owner was given
 
-	// Deleting marks a [Claim].
-	Deleting bool `json:"deleting,omitzero"`
+	// Deleting has the sources of a [Claim], in place of About.
+	Deleting []inbox.StreamID `json:"deleting,omitzero"`
 
 	Keys    seal.FileKeys     `json:"keys,omitzero"`
 	Writers map[string]string `json:"writers,omitempty"` // of those envelopes whose signers have left, and whom a new colleague never knew
@@ -68,7 +68,10 @@ func newBoard(notes []Note) *board {
 		maps.Copy(b.keys, note.Keys)
 	}
 	for _, note := range notes {
-		if note.Envelope != "" {
+		for _, id := range note.Deleting[:min(len(note.Deleting), MostClaimed)] {
+			b.about[id] = append(b.about[id], note)
+		}
+		if note.Envelope != "" && note.Deleting == nil {
 			b.about[note.About] = append(b.about[note.About], note)
 		}
 	}
@@ -92,7 +95,7 @@ func (d *Desk) hasNewNotes(ctx context.Context) (bool, error) {
 	}
 	isNews := func(reply inbox.Reply) bool { // or else deleting many sources would fetch all notes for each
 		note := d.openNote(reply, nil)
-		return !note.Deleting || note.Signer != d.me
+		return note.Deleting == nil || note.Signer != d.me
 	}
 	return slices.ContainsFunc(later, isNews) || read == 0 && len(notes) > 0, err
 }

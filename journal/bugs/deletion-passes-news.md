@@ -18,10 +18,11 @@ The claim is withdrawn at the end. That of a program which has died counts for f
 | --- | --- |
 | A deletion that the inbox refuses once there is a newer note | The notes and the tips are in different shards, often under different leaders, so the gap would only be shorter. |
 | A Take that only looks for the tips afterwards | It can do so between the deletion's check and its first call. |
+| A claim for each source, which we built first | A withdrawn note keeps its number, and every reading of the notes passes those. So clearing junk slowed all later commands, and 100 sources took 1,300 calls against 800. Up to 256 now share one. |
 | A claim that is itself a Take | A Take that had lost to it would come into force when it is withdrawn, and a later one could pass it. |
 
-**Cost.** A script must `read` or `save` before it deletes. Deleting a source that colleagues share takes three more calls, or four with a masthead, and leaves a deleted note's key in the notes' stream. A Take lists the source's tips once more.
+**Cost.** A script must `read` or `save` before it deletes. Where there are colleagues, a deletion of up to 256 sources posts and withdraws one note, whose number stays in the notes' stream. Each source's look at the notes then takes one more call. A Take lists the source's tips once more.
 
 **Limits.** A program of an earlier release neither makes nor heeds a claim, and nor does one whose clock is minutes off. A deletion goes on without a claim if the notes have no room, since only deleting makes any, and a Take then has none either.
 
-**Tests.** `TestADeletionThatDoesNotAskTakesNoUnreadTip`, `TestADeletionLeavesNoClaim`, and `TestADeletionAndATakeNeverBothSucceed`, which runs each of the two before every call of the other.
+**Tests.** `TestADeletionThatDoesNotAskTakesNoUnreadTip`, `TestADeletionLeavesNoClaim`, `TestSourcesThatAreDeletedTogetherShareAClaim`, and `TestADeletionAndATakeNeverBothSucceed`, which runs each of the two before every call of the other.

@@ -77,12 +77,14 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 	if err != nil {
 		return err
 	}
-	claim, err := t.Claim(ctx)
+	claim, err := t.desk.Claim(ctx, t.id)
 	if err != nil {
 		return err
 	}
 	defer claim.Release(ctx)
-	if err := t.DeleteAllButMessages(ctx); err != nil { // first, since a repeat needs the tips' proofs
+	if err := t.CheckNotes(ctx); err != nil {
+		return err
+	} else if err := t.DeleteAllButMessages(ctx); err != nil { // first, since a repeat needs the tips' proofs
 		return err
 	}
 	for some := range slices.Chunk(tips, tipsPerClaimCheck) {
