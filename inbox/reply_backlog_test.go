@@ -1,13 +1,18 @@
 package inbox
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
+	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
 )
 
@@ -30,5 +35,55 @@ func TestASourceThatStallsInABacklogHoldsOnePiece(t *testing.T) {
 	must(io.CopyN(io.Discard, slow, read))
 	if r.sessionsThat(func(s *session) bool { return s.out.sentBytes > read+2*message.ChunkSize }) > 0 {
 		t.Error("the connection holds more than a piece")
+	}
+}
+
+func TestABacklogOfRepliesComesSeveralPiecesToARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, borrowed := semaphore.NewWeighted(mostReplies*replyMemory), int64(mostReplies*replyMemory)
+		page := func(count int) []store.Reply { return slices.Repeat([]store.Reply{{Body: noise(380)}}, count) }
+		limit := fewestReplies
+		for range 5 {
+			limit = pageAfter(page(limit))
+		}
+		if limit != mostReplies || pageAfter(slices.Repeat([]store.Reply{{Body: noise(4000)}}, 100))*4000 > pageBytes {
+			t.Errorf("pages of chat grow to %d, or those of long replies beyond their bytes", limit)
+		}
+		for _, stalls := range []bool{false, true} {
+			if !pool.TryAcquire(borrowed) {
+				t.Fatal("the last page has kept its memory")
+			}
+			piece, rest := splitPage(page(limit), pool, borrowed)
+			first, sent := len(piece), 0
+			if stalls {
+				time.Sleep(2 * pagePatience)
+			}
+			for ; len(piece) > 0; piece = rest.nextPiece() {
+				sent += len(piece)
+			}
+			if want := map[bool]int{false: limit, true: first}[stalls]; sent != want || first*380 > message.ChunkSize {
+				t.Errorf("a source that stalls (%v) got %d replies, %d of them in a piece, and not %d", stalls, sent, first, want)
+			}
+		}
+		if !pool.TryAcquire(borrowed) {
+			t.Error("a source that stalls has kept the pool's memory")
+		}
+	})
+}
+
+func TestALongBacklogOfRepliesArrivesWholeAndInOrder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	source := r.source()
+	check(r.send(source, "hello"))
+	replies := make([]Outgoing, 3000)
+	for i := range replies {
+		replies[i] = Outgoing{Stream: source.State().ID(), Body: noise(100 + i%700 + 9000*oneIf(i%611 == 610))}
+	}
+	must(r.ReplyAll(r.ctx, replies))
+	for i, want := range replies {
+		if got := must(source.Receive(r.ctx)); !bytes.Equal(got.Body, want.Body) {
+			t.Fatalf("reply %d has %d bytes, and not %d", i+1, len(got.Body), len(want.Body))
+		}
 	}
 }
