@@ -52,3 +52,14 @@ func TestTransferPutsUpWithADeepQueueThatSwings(t *testing.T) {
 	swing(20)
 	within(t, "the cells that arrive in 40 s", p.arrived()-before, 1700, 2100)
 }
+
+// The window has closed on a backlog, and TCP has meanwhile filled the lines.
+func TestAClosedWindowSoonLearnsOfAQueueInTheLines(t *testing.T) {
+	p := newPath()
+	p.cellTime, p.unwritten = 5*ms, 100_000
+	p.run(5 * time.Second)
+	p.queues = [split.Legs]time.Duration{time.Second, time.Second, time.Second, time.Second}
+	p.from.send.window.cells = minWindow
+	p.run(9 * time.Second)
+	within(t, "the window", int(p.from.send.window.cells), 50, maxWindow)
+}

@@ -46,7 +46,7 @@ func (ls *legs) miss(now, sentAt clock.Time, route split.Route, timedOut time.Du
 		switch l := &ls.each[slot]; {
 		case route.Copies() == 1 && route.Ranked() && route.Rank(0) == slot:
 			l.standing, l.missedAt, l.timedOut = max(l.standing, late), now, timedOut
-		case !route.Ranked() && l.standing == trusted && l.reportedAt < sentAt+ls.roundTrip:
+		case !route.Ranked() && l.standing == trusted && l.wait.reportedAt < sentAt+ls.roundTrip:
 			l.standing, l.missedAt = late, now
 		}
 	}

@@ -29,3 +29,17 @@ func TestALongTailThatWasLostInAJamIsResentSoonAfterIt(t *testing.T) {
 	within(t, "the cells that have arrived", p.arrived(), 250, 250)
 	within(t, "the cells resent", sendings(p.sent).count(resent), 250, 260)
 }
+
+// The backlog is at the entry, before the legs part. A scout passes it on one leg, and says nothing against the others.
+func TestAScoutTurnsBulkFromNoLeg(t *testing.T) {
+	p := newPath()
+	p.cellTime, p.unwritten = 5*ms, 100_000
+	for range 150 {
+		p.run(10 * ms)
+		for slot := range split.Legs {
+			if p.from.route(p.now, true, false).Avoids(slot) {
+				t.Fatalf("at %v bulk avoids leg %d", p.now, slot)
+			}
+		}
+	}
+}
