@@ -47,7 +47,11 @@ func (c kernelConn) Path() (roundTrip time.Duration, segment int) {
 	return time.Duration(info.Min_rtt) * time.Microsecond, int(info.Advmss)
 }
 
-func (c kernelConn) Queue() (time.Duration, bool) { return queueOf(c.info()) }
+func (c kernelConn) Queue() (time.Duration, bool, int64) {
+	info := c.info()
+	queue, refused := queueOf(info)
+	return queue, refused, int64(info.Bytes_retrans)
+}
 
 func queueOf(info unix.TCPInfo) (queue time.Duration, refused bool) {
 	// TCP_CA_CWR follows a drop on the host, for one round trip. With TCPI_OPT_ECN a mark anywhere on the path causes it too.

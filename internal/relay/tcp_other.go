@@ -14,8 +14,8 @@ func (*socketBudget) startSmall(uintptr) {}
 
 func (kernelConn) budgeted(conn TCPConn, _ *socketBudget) TCPConn { return conn }
 
-func (c kernelConn) outlasting(time.Duration) TCPConn { return c }
-func (kernelConn) SetPacingRate(float64)              {}
-func (kernelConn) Path() (time.Duration, int)         { return 0, 0 }
-func (kernelConn) Queue() (time.Duration, bool)       { return clock.Never, false }
-func (kernelConn) SetReceiveWindow(int)               {}
+func (c kernelConn) outlasting(time.Duration) TCPConn  { return c }
+func (kernelConn) SetPacingRate(float64)               {}
+func (kernelConn) Path() (time.Duration, int)          { return 0, 0 }
+func (kernelConn) Queue() (time.Duration, bool, int64) { return clock.Never, false, 0 }
+func (kernelConn) SetReceiveWindow(int)                {}

@@ -20,6 +20,7 @@ type upload struct {
 	err             error
 	timed, hostFull bool
 	queue           time.Duration
+	resent          int64
 }
 
 func (x *exitCircuit) newUpload() *upload {
@@ -68,7 +69,7 @@ func (u *upload) write() {
 		_ = u.conn.(interface{ CloseWrite() error }).CloseWrite()
 	}
 	if u.timed {
-		u.queue, u.hostFull = u.tcp.Queue()
+		u.queue, u.hostFull, u.resent = u.tcp.Queue()
 	}
 	u.circuit.relay.endpoint.Post(u.steps.count)
 }
@@ -79,6 +80,7 @@ func (u *upload) count() {
 	if u.timed {
 		size, _ := withHeaders(len(u.chunk))
 		x.relay.endpoint.WroteExternal(size, u.queue, u.hostFull)
+		u.external.Resent(u.resent)
 	}
 	u.uploaded = u.err != nil
 	if u.uploaded && !u.closed && !errors.Is(u.err, io.EOF) {

@@ -194,13 +194,14 @@ func (c *Conn) Path() (roundTrip time.Duration, segment int) {
 }
 
 // Queue implements relay.TCPConn. A host has no queue of its own.
-func (c *Conn) Queue() (queue time.Duration, refused bool) {
+func (c *Conn) Queue() (queue time.Duration, refused bool, resent int64) {
 	c.locked(func() {
+		resent = c.resent
 		if queue = c.smoothedRTT + 2*c.variation - c.leastRTT; c.timeouts > 0 || c.lost.Len() > 0 {
 			queue = never
 		}
 	})
-	return queue, false
+	return queue, false, resent
 }
 
 // LocalAddr implements net.Conn.
