@@ -160,7 +160,7 @@ func TestNeitherSideStarvesBesideTCP(t *testing.T) {
 			tcp := f.TCPUpMbit + f.TCPDownMbit
 			fair := (f.CarriedMbit + tcp) / float64(mix.circuits+mix.flows)
 			ours, theirs := f.CarriedMbit/float64(mix.circuits)/fair, tcp/float64(mix.flows)/fair
-			t.Logf("%s: a circuit had %.2f of a fair share, and a TCP flow %.2f", name, ours, theirs)
+			t.Logf("%s: a circuit had %.2f of a fair share, and a TCP flow %.2f; the line's use %.3f", name, ours, theirs, (f.CarriedMbit+tcp)/6)
 			within(t, "a circuit's part of a fair share", ours, 1.0/3, 5)
 			within(t, "a TCP flow's", theirs, 1.0/3, 5)
 			within(t, "the line's use", (f.CarriedMbit+tcp)/6, 0.8, 1)

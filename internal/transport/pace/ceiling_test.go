@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOneBurstOfLossDoesNotMakeAFullNodePolicedForGood(t *testing.T) {
+func TestOneBurstOfLossDoesNotMakeAFullNodeDropsForGood(t *testing.T) {
 	const line = 100 * mbit
 	var c Controller
 	c.Reset(NodeLimits(line))

@@ -50,3 +50,21 @@ func TestAnothersQueueIsPutUpWithUntilItHasGone(t *testing.T) {
 	watch(s, &now, RoundLength, 0)
 	within(t, "once it has gone", s.foreign.Seconds(), 0, 0)
 }
+
+func TestRetestsGrowRarerOnlyBehindADeepQueueThatOverflows(t *testing.T) {
+	for _, c := range []struct {
+		r       Round
+		retests float64
+	}{{Round{Queue: 900 * ms, Lost: 1}, 6}, {Round{Queue: 900 * ms}, 20}, {Round{Queue: 300 * ms, Lost: 1}, 20}} {
+		var s standingQueue
+		retests := 0.0
+		for now := second; now < 245*second; now += RoundLength {
+			before := s.retesting
+			c.r.Elapsed = RoundLength
+			if s.observe(now, c.r, 50*ms); s.retesting && !before {
+				retests++
+			}
+		}
+		within(t, "the retests in four minutes", retests, c.retests, c.retests+1)
+	}
+}
