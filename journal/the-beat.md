@@ -5,7 +5,7 @@ And each commit woke every other machine with its news.
 
 ## The rule
 
-A machine's beat follows the load on its CPUs. It has none up to 30% of them, and 40 ms from 65%. Between those it grows with the square.
+A machine's beat follows the load on its CPUs. It has none up to 30% of them, and 20 ms from 55%. Between those it grows with the square.
 The load is the larger of two shares: that of the machine's CPUs which is not idle, and that of the process's threads which it uses. The first counts neighbours and what a host takes, and the second a container's quota.
 
 A machine whose sources make under 200 operations a second has no beat, since callers that wait for each other would only be slowed.

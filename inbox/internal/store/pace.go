@@ -9,8 +9,8 @@ import (
 // has a beat. Each shard commits once in that, at a moment of its own, so that they do not queue for the disk. See journal/the-beat.md.
 const (
 	// There is none up to easyLoad of the CPU. It grows with the square of what is beyond that, to longestBeat at fullLoad.
-	longestBeat        = 40 * time.Millisecond
-	easyLoad, fullLoad = 0.3, 0.65
+	longestBeat        = 20 * time.Millisecond
+	easyLoad, fullLoad = 0.3, 0.55
 	// It follows a change of the load within about loadMemory, since a longer beat also lowers the load.
 	loadMemory = time.Second
 
