@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternpost/inbox/internal/store/direct"
 	"lanternpost/internal/testkit"
 )
 
@@ -37,6 +38,16 @@ func TestSmallRecordsOfABusyLogSeldomLengthenItsFileOrChangeItsFirstBlock(t *tes
 		t.Errorf("it has grown from %d to %d bytes, or has another header", len(before), len(after))
 	} else if got, err := parse(after); err != nil || len(got.Entries) != 23 {
 		t.Errorf("it has %d entries: %v", len(got.Entries), err)
+	}
+}
+
+func TestASmallRecordAmongLargeOnesLeavesNoZeros(t *testing.T) {
+	log, content, _ := busyLog(t, 0)
+	for i := range uint64(12) {
+		testkit.Must(0, log.Append(record(2+i, 6+i, strings.Repeat("c", []int{200_000, 5000, 5000}[i%3]))))
+		if zeros := len(content()) - int(log.Size()); zeros >= direct.Block {
+			t.Fatalf("record %d is followed by %d zeros", i, zeros)
+		}
 	}
 }
 
