@@ -15,6 +15,10 @@ const (
 	homeSlack            = 128
 	// A stream stays where it has connected for settleRounds, so that a short visit is not delayed.
 	settleRounds = 2
+	// A process that has over one part in crowdPart of a shard's streams, as its last leader does, may fill as much of their home's room in a round.
+	crowdPart = 4
+	// A process counts as slow for outrunRounds once a line of its own has been late for two rounds, while that of the shard's leader has not.
+	outrunRounds = 10
 	// mostVisits bounds the sessions that a round looks at for streams that are not at home.
 	mostVisits = 4 * mostGifts
 	// A stream that comes back from its home is not sent again for sentMemory, or until mostSent others have been.
@@ -53,7 +57,7 @@ func homeRoom(p presence, all []presence, times float64) int {
 }
 
 // findHomes is called with the lock held. all has the others' presences and its own.
-func (d *departures) findHomes(own presence, others []*peer, all []presence) {
+func (d *departures) findHomes(own presence, crowded uint64, others []*peer, all []presence) {
 	if homeRoom(own, all, homeKeeps) >= 0 {
 		d.keeps = own.leads
 	}
@@ -65,13 +69,36 @@ func (d *departures) findHomes(own presence, others []*peer, all []presence) {
 			other.sent, other.sentSince = map[StreamID]bool{}, time.Now()
 		}
 		// What each knows is a round old, and the others send theirs too.
-		h := &home{gift{other, other.place}, min(homeRoom(other.presence, all, homeTakes)/(2*len(others)), firstGift+2*other.load, mostGifts)}
+		senders := 2 * len(others)
+		if other.leads&crowded != 0 {
+			senders = min(senders, crowdPart)
+		}
+		h := &home{gift{other, other.place}, min(homeRoom(other.presence, all, homeTakes)/senders, firstGift+2*other.load, mostGifts)}
 		for shard := range d.homes {
 			if h.takes > 0 && (other.leads&other.led&^own.leads)>>shard&1 == 1 {
 				d.homes[shard] = h
 			}
 		}
 	}
+}
+
+// noteLateness finds out whether the sources of this process wait for it, and not for their shards. Only keepInTouch may call it.
+func (p *peers) noteLateness(own presence) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var prompt uint64
+	for _, other := range p.others {
+		if time.Since(other.heardAt) <= overdue {
+			prompt |= other.leads & other.led &^ other.late
+		}
+	}
+	behind := own.late & prompt &^ own.leads
+	if behind&p.behind != 0 {
+		p.outrunFor.Store(outrunRounds)
+	} else if p.outrunFor.Load() > 0 {
+		p.outrunFor.Add(-1)
+	}
+	p.behind = behind
 }
 
 // destination returns where a stream is to go now, or "".

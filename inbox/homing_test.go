@@ -38,7 +38,7 @@ func playHoming(t *testing.T, processes, leaders, shards, count int, reachable f
 		}
 		time.Sleep(round)
 		for i, in := range all {
-			leaving := in.peers.plan(heard[i])
+			leaving := in.peers.plan(heard[i], 0)
 			streams[i] = slices.DeleteFunc(streams[i], func(id StreamID) bool {
 				to := slices.Index(places, leaving.destination(id, store.DatabaseOf(id, shards), true))
 				if moves += oneIf(to >= 0); to < 0 || !reachable(to) {
@@ -82,5 +82,56 @@ func TestFewStreamsAreSentToALeaderThatExitsCannotReach(t *testing.T) {
 		if _, moves := playHoming(t, 2, 2, 2, 6000, func(int) bool { return false }); moves > 8*unreachedAfter {
 			t.Errorf("%d streams were sent in vain", moves)
 		}
+	})
+}
+
+func TestStreamsSoonFollowALeadAmongManyProcesses(t *testing.T) {
+	const processes, shards, streams = 50, 64, 6000
+	synctest.Test(t, func(t *testing.T) {
+		in, lines := &Inbox{peers: newPeers("p0:1", shards)}, newLines(shards, 1<<20)
+		left := streams
+		for rounds := 0; left > streams/3; rounds++ {
+			if rounds == 8 {
+				t.Fatalf("%d of %d are still with the last leader", left, streams)
+			}
+			for i := 1; i < processes; i++ {
+				heard := presence{name: fmt.Sprint(i), place: fmt.Sprintf("p%d:1", i), load: streams * shards / processes, room: 15_000}
+				if i == 1 {
+					heard.leads, heard.load = 1, 1000+streams-left
+				}
+				in.onAnnounce(0, heard.String())
+			}
+			time.Sleep(round)
+			own := presence{name: in.peers.name, place: "p0:1", load: 1000 + left, room: 15_000}
+			lines.shards[0].sessions.Store(int64(left))
+			lines.noteLeads(0, processes, streams*shards)
+			leaving := in.peers.plan(own, lines.crowded(0))
+			for i := range left {
+				left -= oneIf(leaving.destination(StreamID{byte(rounds), byte(i), byte(i >> 8)}, 0, true) == "p1:1")
+			}
+		}
+	})
+}
+
+func TestAProcessIsSlowOnlyIfItsLinesAreLaterThanTheirLeaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := &Inbox{peers: newPeers("p0:1", 2)}
+		play := func(rounds int, ownLate, leadersLate uint64, want bool) {
+			t.Helper()
+			for range rounds {
+				in.onAnnounce(0, presence{name: "leader", place: "p1:1", room: 1, leads: 1, lateShards: lateShards{late: leadersLate}}.String())
+				time.Sleep(round)
+				in.peers.noteLateness(presence{leads: 2, lateShards: lateShards{late: ownLate}})
+			}
+			if slow := in.peers.outrunFor.Load() > 0; slow != want {
+				t.Fatalf("slow is %v", slow)
+			}
+		}
+		play(5, 3, 1, false) // all are overloaded
+		play(5, 2, 0, false) // its own shard is
+		play(1, 1, 0, false)
+		play(1, 1, 0, true)
+		play(outrunRounds-1, 0, 0, true)
+		play(1, 0, 0, false)
 	})
 }

@@ -54,6 +54,14 @@ func (all *lineSet) noteLeads(leads uint64, processes, connections int) {
 	}
 }
 
+// crowded returns a bit for each shard of whose streams this process has a large part, though it does not lead it.
+func (all *lineSet) crowded(leads uint64) (shards uint64) {
+	for shard := range all.shards {
+		shards |= uint64(oneIf(all.shards[shard].sharers.Load() < crowdPart)) << shard
+	}
+	return shards &^ leads
+}
+
 // line gives sessions their turns at a shard.
 type line struct {
 	lines    *lineSet

@@ -46,11 +46,13 @@ type peers struct {
 	echoedAt    []atomic.Pointer[time.Time] // when its own announcement last came back from each database
 	edition     atomic.Uint32               // changes with the set of others
 	rounds      atomic.Uint32
+	outrunFor   atomic.Int32 // the rounds for which it still counts as slow
 	zones       atomic.Pointer[map[string]string]
 	news        chan struct{} // asks for an announcement before the next round
 
 	mu     sync.Mutex
 	others map[string]*peer // by name; only those that take streams at a place of their own
+	behind uint64           // the shards that were late here in the last round, and not at their leaders
 }
 
 type peer struct {
@@ -187,7 +189,7 @@ func placesAddition(places []string) message.Additions {
 }
 
 // plan returns the round's departures, of which none is for a quiet place. Only keepInTouch may call it and use them.
-func (p *peers) plan(own presence, quiet ...string) *departures {
+func (p *peers) plan(own presence, crowded uint64, quiet ...string) *departures {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	d := new(departures)
@@ -207,7 +209,7 @@ func (p *peers) plan(own presence, quiet ...string) *departures {
 	for i, count := range gifts(own, presences) {
 		d.gifts = append(d.gifts, slices.Repeat([]gift{{others[i], others[i].place}}, count)...)
 	}
-	d.findHomes(own, others, append(presences, own))
+	d.findHomes(own, crowded, others, append(presences, own))
 	return d
 }
 
@@ -247,7 +249,7 @@ func (in *Inbox) presence() presence {
 }
 
 func (in *Inbox) isSlow() bool {
-	return in.replicas != nil && (in.replicas.Slow() || in.replicas.Relieved())
+	return in.replicas != nil && (in.replicas.Slow() || in.replicas.Relieved() || in.peers.outrunFor.Load() > 0)
 }
 
 func (in *Inbox) announce() {
@@ -276,8 +278,9 @@ func (in *Inbox) keepInTouch() {
 			})
 		}
 		own := in.presence()
+		in.peers.noteLateness(own)
 		if in.transit.lines.noteLeads(own.leads, in.peers.count(), own.load+in.peers.othersLoad()); own.room > 0 {
-			leaving := in.peers.plan(own, in.quietPlaces()...)
+			leaving := in.peers.plan(own, in.transit.lines.crowded(own.leads), in.quietPlaces()...)
 			leaving.urgent = in.isSlow()
 			if in.spread(leaving); leaving.unreached != "" {
 				warnings.Do(func() {

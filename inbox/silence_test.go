@@ -67,7 +67,7 @@ func TestNoStreamIsSentToAProcessThatHasMissedARound(t *testing.T) {
 		in.onAnnounce(0, presence{name: "other", place: "other.test:1", load: 1, room: 100}.String())
 		for _, sends := range []bool{true, false} {
 			time.Sleep(round)
-			if moves := in.peers.plan(presence{load: 50, room: 100}).gifts; (len(moves) > 0) != sends {
+			if moves := in.peers.plan(presence{load: 50, room: 100}, 0).gifts; (len(moves) > 0) != sends {
 				t.Errorf("it sends %d", len(moves))
 			}
 		}

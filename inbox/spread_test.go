@@ -75,7 +75,7 @@ func TestASourceIsToldFirstOfAMachineInEachOtherZone(t *testing.T) {
 func TestNoStreamIsSentToAMachineThatHasJustFallenQuiet(t *testing.T) {
 	p, own := newPeers("a:1", 1), presence{load: 100, room: 1000}
 	p.others["b"] = &peer{presence: presence{place: "b:1", room: 1000}, heardAt: time.Now().Add(time.Hour)}
-	if usual, hung := p.plan(own).gifts, p.plan(own, "b:1").gifts; len(usual) == 0 || len(hung) > 0 {
+	if usual, hung := p.plan(own, 0).gifts, p.plan(own, 0, "b:1").gifts; len(usual) == 0 || len(hung) > 0 {
 		t.Errorf("it is sent %d streams, and %d once it is quiet", len(usual), len(hung))
 	}
 }

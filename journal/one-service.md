@@ -144,3 +144,15 @@ On four machines, system calls were 30% of the inbox's profile, allocating and c
 ## Run F
 
 The question was written before its cluster. Do sources that leave a starved machine end the waits of tens of seconds, and what does the cheaper inbox change at this size? The machines and commands are run E's.
+
+**They did not end.** This single run of 041fe5a8 cost 66 core-hours, and logged its lines and a sample of its late receipts. The check passed again. The hosts were more crowded: in most 20 s, a quarter of the machines lost over a fifth of their time.
+
+| Run F, in each 10 s | First 80 s | Growing, 50 s | Next 90 s | From the zone's loss, 80 s |
+| --- | --- | --- | --- | --- |
+| Receipts' median, ms, as the mean of the users' machines | 36 to 74 | 39 to 65 | 40 to 59 | 55 to 566 |
+| Receipts that took 250 ms or more, % | 3 to 19 | 9 to 21 | 5 to 16 | 14 to 69 |
+| The longest wait, s | 8 to 41 | 29 to 58 | 9 to 119 | 16 to 74 |
+| Cores that the inbox used | 58 to 63 | 67 to 83 | 66 to 71 | 62 to 122 |
+| Cores that the hosts took | 32 to 46 | 39 to 45 | 44 to 56 | 34 to 42 |
+
+From second 20 to the zone's loss, the median shard had under 2% of late receipts, and a few had nearly all. The two that we traced had their sources on a starved machine, [which they left too slowly](bugs/sources-stay-on-a-starved-machine.md).

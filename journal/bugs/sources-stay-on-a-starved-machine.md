@@ -14,6 +14,13 @@ Of the seven that `status` named first, four had been led by a machine whose hos
 **Fix.** A process's part of a shard's flight goes by its part of that shard's streams, if that is more than an even part. A slow machine also sends away the connections that wait in its lines.
 A machine that has lost all its replicas for its slowness stays slow for as long as it gets none.
 
+**Run F had those three fixes, and still had such waits.** Its processes logged their lines, which showed two more causes.
+
+4. Streams followed a lead by about 12 a second, since each process took a hundredth of the new leader's room in case all 50 had streams for it. One kept 4,000 for two minutes, and its line was 1 to 4 s late where the leader's was 50 ms.
+5. A machine's peers judge only its replicas, so one that was too slow for its sources did not count as slow.
+
+A process with over a quarter of a shard's streams now takes a quarter of that room in each round. A process also counts as slow for 20 s once a line of its own has been a second late for two rounds, while the leader's has not.
+
 **Cost.** A source that is moved sends its unsaved messages again. The others have more connections for ten minutes, even if the slow machine has recovered. The leader's peers together may give a shard twice the fixed flight, where they gave it once.
 
-**Tests.** `TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave`, `TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine` and `TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags`.
+**Tests.** `TestStreamsSoonFollowALeadAmongManyProcesses`, `TestAProcessIsSlowOnlyIfItsLinesAreLaterThanTheirLeaders`, `TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave`, `TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine` and `TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags`.
