@@ -97,6 +97,10 @@ func (f *fleet) stop(members ...*member) {
 	for _, m := range members {
 		check(m.Close())
 		check(<-m.ended)
+		f.eventually("its port to be free", func() bool { // another test's child has every socket until its exec
+			listener, err := net.Listen("tcp", m.peer)
+			return err == nil && listener.Close() == nil
+		})
 	}
 }
 
