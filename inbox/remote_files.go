@@ -14,8 +14,10 @@ import (
 
 // OpenAttachment is [Inbox.OpenAttachment].
 func (r *Remote) OpenAttachment(ctx context.Context, ref Ref) (*File, error) {
+	try := hasty(ctx)
 	open := func() (*http.Response, error) {
-		return r.open(ctx, http.MethodGet, fmt.Sprintf("messages/%s/attachment", ref), nil)
+		defer func() { try = ctx }()
+		return r.open(try, http.MethodGet, fmt.Sprintf("messages/%s/attachment", ref), nil)
 	}
 	answer, err := open()
 	if err != nil {
@@ -69,7 +71,11 @@ func (r *Remote) PostFile(ctx context.Context, reply Outgoing, file Attachment, 
 		ctx = withTarget(ctx, anyShard)
 	}
 	for tries := 1; ; tries++ {
-		ref, err := r.postFileOnce(ctx, reply, file, content)
+		try := ctx
+		if seeks && tries == 1 {
+			try = hasty(ctx)
+		}
+		ref, err := r.postFileOnce(try, reply, file, content)
 		if broken, _ := errors.AsType[message.BrokenOff](err); !seeks || tries >= broken.Places {
 			return ref, err
 		} else if _, failure := seeker.Seek(start, io.SeekStart); failure != nil {

@@ -303,3 +303,33 @@ func TestAnUploadThatCanSeekOutlivesAMachineThatIsCutOff(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUploadThatCanSeekLeavesAHungMachineAsSoonAsAnyCall(t *testing.T) {
+	for name, c := range map[string]struct {
+		wrap        func(io.Reader) io.Reader
+		least, most time.Duration
+	}{
+		"it can seek": {func(r io.Reader) io.Reader { return r }, leastSilence, 3*time.Second + askStep},
+		"it cannot":   {func(r io.Reader) io.Reader { return io.MultiReader(r) }, desertedTransfer, time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, content := pretend(t), bytes.Repeat([]byte("0123456789"), 100_001)
+			p.learn(t)
+			var hang sync.Once
+			p.answer = func(w http.ResponseWriter, r *http.Request) {
+				if _, _ = io.Copy(io.Discard, r.Body); r.Method == http.MethodPost {
+					hang.Do(func() { p.inflict(r.Host, "hung") })
+				}
+				if p.fault(r.Host) == "hung" {
+					<-r.Context().Done()
+				}
+				_, _ = io.WriteString(w, "null")
+			}
+			start := time.Now()
+			_, err := p.ReplyFile(t.Context(), streamIn(3), Attachment{"plan", int64(len(content))}, c.wrap(bytes.NewReader(content)), "key")
+			if took := time.Since(start); took < c.least || took > c.most || (err == nil) != (c.least == leastSilence) {
+				t.Errorf("%s: after %v: %v", name, took, err)
+			}
+		})
+	}
+}

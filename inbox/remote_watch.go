@@ -23,11 +23,17 @@ const (
 	// lifePatience is how long the server then has for that, even behind a full line.
 	lifePatience = time.Minute
 	watchStep    = 5 * time.Second
-	// A call that stands still at a deserted machine is given up sooner. A transfer waits longer, since it has more to lose.
+	// A call that stands still at a deserted machine is given up sooner. A transfer waits longer, since a slow line
+	// may look the same for seconds, unless it is hasty.
 	desertedCall, desertedTransfer = leastSilence, 15 * time.Second
 )
 
 var errHung = errors.New("the inbox has stopped answering")
+
+// hastyKey marks the context of a transfer that can begin again, and has not yet. So a slow line costs it one try at most.
+type hastyKey struct{}
+
+func hasty(ctx context.Context) context.Context { return context.WithValue(ctx, hastyKey{}, true) }
 
 // callWatch gives a call up when its server hangs. Silence alone does not show that, since a call may rightly
 // wait for any time. Nor does TCP, since the system answers for a process that hangs.
@@ -63,10 +69,11 @@ func (r *Remote) watchedTrip(transport *http.Transport, request *http.Request, i
 }
 
 func (w *callWatch) run(quiet time.Duration, isDeserted func() bool, showsLife func(context.Context) bool) {
+	isHasty := w.ctx.Value(hastyKey{}) != nil
 	for still := time.Duration(0); pause.For(w.ctx, askStep); {
 		if still += askStep; w.moved.Swap(false) {
 			still = 0
-		} else if (still >= desertedTransfer || still >= desertedCall && !w.transfers.Load()) && isDeserted() {
+		} else if (still >= desertedTransfer || still >= desertedCall && (isHasty || !w.transfers.Load())) && isDeserted() {
 			w.end(errHung)
 		} else if still%quiet == 0 && !w.awaitLife(showsLife) {
 			w.end(errHung)

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A 503 for a file counts as a transfer that has broken off, unless the inbox is held. It is tried at three machines at most, as any other call is.
 
-**Cost.** While no machine can serve a shard, such a post fails after three refusals in place of one. An upload at a machine that hangs still stands for 15 s before it is repeated, since a slow line looks the same for seconds at a time.
+**Cost.** While no machine can serve a shard, such a post fails after three refusals in place of one. The wait at [a machine that hangs](upload-waits-at-a-hung-machine.md) was another bug.
 
 **Test.** `TestAnUploadThatCanSeekOutlivesAMachineThatIsCutOff`.
