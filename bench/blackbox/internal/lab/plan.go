@@ -76,7 +76,7 @@ type Conditions struct {
 	Memory  config.Size `placeholder:"SIZE" help:"Every relay's memory setting."`
 
 	Replicas int      `placeholder:"N" help:"Run one inbox that is replicated on N machines, and strike only those, with one fault after another."`
-	Only     []string `placeholder:"FAULT" help:"With --replicas, play only the faults whose names start so."`
+	Only     []string `placeholder:"FAULT" help:"With --replicas, play only the faults of these names, or else those whose names start so."`
 	Once     bool     `help:"Play each of those once, in that order, and then end. The run fails if --for is too short."`
 	Moves    bool     `help:"With --replicas 3, give the machines zones, and also grow the inbox to six, shrink it, let it heal and take a zone away."`
 	Untimed  bool     `help:"Leave out the rules that a busy machine can break, which bound a wait."`

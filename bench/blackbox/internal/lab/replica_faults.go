@@ -55,6 +55,7 @@ func (p *Plan) trials() []trial {
 		drop("cut from its peers", fromPeers, toPeers),
 		drop("hears no peer", fromPeers, ""),
 		drop("reaches no peer", "", toPeers),
+		one("slow line", func(h *Host) error { return h.sendingSlowly(wait(2 * outage)) }),
 		{"hears all peers but one", 1, func(m []*Host) error { return m[0].dropping(fmt.Sprint("ip saddr ", m[1].IP), "", wait(outage)) }},
 		{"live backup", 0, func(m []*Host) error { return m[0].backUpLive() }},
 		{"rolling restart", 0, restartInTurn},
@@ -94,6 +95,9 @@ func (p *Plan) trials() []trial {
 	var chosen []trial
 	for _, start := range p.Only {
 		matches := slices.DeleteFunc(slices.Clone(trials), func(t trial) bool { return !strings.HasPrefix(t.name, start) })
+		if i := slices.IndexFunc(matches, func(t trial) bool { return t.name == start }); i >= 0 {
+			matches = matches[i : i+1]
+		}
 		if chosen = append(chosen, matches...); len(matches) == 0 {
 			return nil
 		}
@@ -249,4 +253,12 @@ func (h *Host) dropping(in, out string, steps ...func() error) error {
 		chains += "chain out { type filter hook output priority 0; oif eth0 " + out + " drop; }; "
 	}
 	return h.filtering(chains, steps...)
+}
+
+// sendingSlowly gives a host an outgoing line that its load overfills, behind a deep queue, during some steps.
+func (h *Host) sendingSlowly(steps ...func() error) error {
+	_, err := fault.Run(h.inside("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "1mbit", "burst", "16k", "latency", "500ms")...)
+	err = errors.Join(err, inTurn(steps))
+	_, mendErr := fault.Run(h.inside("tc", "qdisc", "del", "dev", "eth0", "root")...)
+	return errors.Join(err, mendErr)
 }
