@@ -137,6 +137,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [When replicas batch, and whom their news wakes](the-beat.md)
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)
 - [Moving a seat to another machine](moving-seats.md)
+- [A leaver hands its seat over](successions.md)
 - [A death beside a slow replica](slow-third.md)
 - [Who gives way on a late link](slow-uplinks.md)
 - [Replicas remember what was decided](remembering-decisions.md)

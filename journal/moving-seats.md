@@ -21,7 +21,7 @@ A roster is taken as its entry is applied. Taking it at the commit was a wrong f
 ## The model
 
 `lab/movemodel` searches every state within some bounds of terms, entries and moves. Leases, pairs and successive faults are unlimited, and a removed machine may return with any disk of the roster under which it was removed.
-It checks that no commit is lost, that no read is stale, that all three can always commit again, and that a pair can finish moving a dead third. Its tests take a few seconds, and 24 mutants fail.
+It checks that no commit is lost, that no read is stale, that all three can always commit again, and that a pair can finish moving a dead third. Its tests take a few seconds, and 24 mutants of these rules fail.
 
 | Faults | Terms, entries, moves | Left out | States |
 | --- | --- | --- | --- |
@@ -44,6 +44,6 @@ Each needs a machine that goes back with its memory, and each now has a test.
 
 ## What is not borne
 
-- A stayer may die between a move's proposal and the newcomer's first answers. The shard then waits for it, or for `inbox resume --without`. If the move had not been committed, that stayer must be replaced in place.
+- Unless the leaver [hands its seat over](successions.md), as one that runs now does, a stayer may die between a move's proposal and the newcomer's first answers. The shard then waits for it, or for `inbox resume --without`. If the move had not been committed, that stayer must be replaced in place.
 - A removed machine's disk from before an earlier move counts as the shard's one bad disk, until gossip retires it. So does a stayer that the operator gave up before it had the roster.
 - A machine that goes back with its memory is safe only as the one fault, until all three are current. A crash between hearing of an entry and syncing it is such a fault, and so is a replica that the operator has given up.

@@ -46,6 +46,15 @@ At first the slow one counted its own ticks of silence, and a death cost a media
 One fault was found by reading, and by no storm. A third that had only heard greeted as one that counts, so the only whole copy halted as a stray when it rebooted beside a machine that had gone back.
 The model's [long searches](moving-seats.md#the-model) hold with hearing.
 
+## Can a commit pass a stalled third sooner?
+
+Not with three machines. Say that a write is confirmed while the third is stalled, and has not heard of it. The third then wakes, and finds one peer dead and the other without that write.
+Either there was no such write, or the survivor has gone back. If it goes on, it can lose a write. If it waits, one death beside a stall needs an operator, as it did for 46 to 93% of the shards above.
+It can tell the two apart only by a lease that lasts through the stall, and a lease is the promise to wait.
+
+Taking the kernel's acknowledgement as the third's hearing would pass a stopped process, but not a machine whose host has taken its CPU. So it would mend only the benchmark.
+A fourth machine that hears in the third's place remains the one safe way, for inboxes that have one. The third would need that machine's word before it pairs, much as a stayer needs [the newcomer's](successions.md). It has not been modelled.
+
 ## The rules of vouching
 
 They were in `witness.go`. The [model](moving-seats.md) of those commits loses a write without any of the first four.

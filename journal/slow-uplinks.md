@@ -28,7 +28,36 @@ In the simulation one machine's line is slow under load for up to 20 s, and that
 | is late, stalls and holds entries back | 4.7, 16.7, 18.9 | 2.8, 3.5, 5.4 | 4% | 0 |
 
 So the pause is often over the 3 s that a death costs. Lateness takes a second to show, and the last lease of two seconds or more must then run out. The death itself cost up to 7.2 s, since leases had grown.
-A machine whose incoming links each work only for a moment every 3 s can still put off an election. The longest such pause in 100 seeds was 10.6 s, and ended by itself.
+A machine whose incoming links each work only for a moment every 3 s could put off an election. The longest such pause in 100 seeds was 10.6 s, and ended by itself.
+
+## Shorter pauses
+
+Those pauses were over the promised 3 s, so five things changed.
+
+| Change | Why |
+| --- | --- |
+| L2 begins once no write has been made for 0.5 s, against a peer whose answer alone is missing or whose line is the slower. | The last lease takes two seconds more. A write ends it, so a short wait leaves nobody out. |
+| A peer that is still heard is left out as its last lease ends. | It had been given two seconds from the start of L2, though its lease might be nearly over. |
+| After that it must be quick for 1.5 s, and its delays lengthen no lease. | A link that worked for a moment let it in again, with a lease of 3 s. |
+| A leader gives way by L3 from round trips of 0.5 s. | Its heartbeats time them well, and its peers' verdict took 1.7 s. |
+| Of a new pair, the longer log stands at once. | The turns of three cost up to 0.45 s, after any death too. |
+
+A follower also no longer steps aside as its leader first hears it again, or while the third does not count. With flapping links both had stepped aside, and the slow one's death then stopped the shard.
+
+Each row has 300 seeds that the rules were not tuned to, with a write every 20 ms.
+
+| Its line | Longest pause in s, before: median, p90, worst | Now | Runs over 3 s, before | Now |
+| --- | --- | --- | --- | --- |
+| is late | 2.3, 3.6, 4.1 | 2.1, 2.6, 4.1 | 58 | 5 |
+| is late to one peer | 1.1, 1.2, 2.1 | 1.1, 1.2, 2.1 | 0 | 0 |
+| is ever later | 3.4, 3.7, 4.5 | 2.9, 3.2, 4.1 | 186 | 70 |
+| holds entries back | 2.7, 3.1, 3.3 | 1.6, 1.7, 1.8 | 47 | 0 |
+| stalls | 1.1, 2.2, 4.2 | 1.1, 2.1, 4.8 | 7 | 1 |
+| is late, stalls and holds entries back | 2.7, 3.7, 5.1 | 2.0, 2.4, 3.5 | 84 | 6 |
+| lets frames in for only a moment every 3 s | 2.4, 5.1, 16.5 | 2.1, 2.7, 3.6 | 84 | 18 |
+
+So one run in 21 still misses the promise, where it was two in nine. Lateness that grows slowly shows late, and one link may fail a second after the other.
+Three tries failed. Ending L2 at any quick answer let flaps renew the lease. Beginning it against a silent peer left out machines that only stall. A lower limit between two followers swung with each report.
 
 ## Options, and what failed
 

@@ -25,11 +25,13 @@ In the other they had, and both return to snapshots that are no older than all t
 If one of the two returns empty, the twin history has just that one bad disk. With [any evidence](../remembering-decisions.md) the shard is held.
 
 **Two narrower cases stay by choice,** and are bugs, since [a sync would mend each](third-forgets-what-it-knew.md). A third that has only heard of a write forgets it, if its power fails before its next sync.
-And a third that restarts misses the loss of just its last write, if two that went back with their memory have cut their logs meanwhile.
+And a third whose power fails within 3 s of its last write misses the loss of just that write, if two that went back with their memory have cut their logs meanwhile.
+Its disk then has the entry, and no word that it was committed. It has just the same if the leader sent it that entry and then went back alone, and that one fault must need no operator. So only a second sync, before the receipt, would end the case.
+A third that only restarts now knows it from its token, and one whose power fails later from a sync after 3 s without a write (`TestAThirdThatRestartsHoldsTwoThatLostJustItsLastWrite`).
 
 **The alternative** is to hold every store whose proof in memory is missing. That needs an operator after each power cut.
 
-**Tests.** `TestKnownBugEveryCopyIsGone`, and for the two cases `TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower` and `TestKnownBugEveryCopyIsGoneButARestartedThirds`.
+**Tests.** `TestKnownBugEveryCopyIsGone`, and for the two cases `TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower` and `TestKnownBugEveryCopyIsGoneButARebootedThirds`.
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds for snapshots and disk images, which keep the births too. It did not hold for an earlier release's copied files, and for a copy without its times it is a choice rather than a proof.
 

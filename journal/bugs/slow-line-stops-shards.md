@@ -12,6 +12,6 @@ On a link, heartbeats got one message a turn beside 16 KB of entries, so they fe
 **Fix.** [Only a replica that both peers find late is left out.](../slow-uplinks.md) Each channel of a link gets as many bytes a turn.
 
 **Cost.** A broken link between a leader and a follower now moves the lead, which leaves a write in doubt until it is repeated. A replica that has been left out comes in again only once a round trip takes under 0.75 s.
-Writes can pause for longer than the 3 s of a death: see the table there.
+Writes can pause for longer than the 3 s of a death: see the tables there.
 
 **Tests.** `TestOneSlowUplinkStopsNothing`, `TestSimulatedStormsWithSlowUplinks` and `TestSmallMessagesGetAChunksWorthOfEachTurn`.

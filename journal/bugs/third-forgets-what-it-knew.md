@@ -23,9 +23,10 @@ A pair begins after that, and with one bad disk one of the two then has every de
 | Hold if both processes find by their passes that they have gone back | It misses a snapshot that is younger than a report, and a third that has rebooted. Not built. |
 | Keep the pair's beginning only in memory | Built first. A restart of either then hid the loss. |
 | Sync every decision within a second | Built and undone. It mended the second case below, but each lone write then cost every replica two syncs, and `TestACommitCostsEachReplicaOneSyncAndAReadNone` failed. |
+| Keep that the third took part in its token, and sync it after 3 s without a write | Chosen later. Only a write that has no successor for so long costs a second sync. |
 
 **What is left** is among [the known issues](every-copy-is-gone.md). The third's power may fail between hearing and syncing.
-And a third that restarts knows only what had been decided by its last sync, so it misses the loss of just its last write, if the two have cut their logs.
+And one whose power fails within 3 s of its last write misses the loss of just that write, if the two have cut their logs.
 
 **Cost.** A record of the log has about 130 more bytes, and a report 24. Each of a pair syncs once more as the third returns. A replica that hears of entries and gets none syncs up to four times a second.
 

@@ -32,7 +32,7 @@ func (w *walker) pasts(i int, visit func(roster uint8, log entries)) {
 		visit(roster, 0)
 		for t, r := range from.reigns {
 			for log := r.log; log.tip().term() == uint8(t+1); log = log.before() {
-				if log.moves() <= int(roster)+1 && (log.moved(int(roster)+1) != from.seat(i) || w.mutant == feedLeaver) {
+				if log.moves() <= int(roster)+1 && (log.move(int(roster)+1).seat() != from.seat(i) || w.mutant == feedLeaver) {
 					visit(roster, log)
 				}
 			}
@@ -49,12 +49,12 @@ func (w *walker) goingBack(i int) {
 	}
 	if w.disks && n.stance == absent {
 		w.pasts(i, func(roster uint8, log entries) {
-			if sole || from.isLeaver(i, roster) {
+			if sole || from.isSpared(i, roster) {
 				w.returnWithDisk(i, roster, log)
 			}
 		})
 	}
-	if w.memories && from.faults == [nodes]fault{} {
+	if w.goingBackInASuccession(i); w.memories && from.faults == [nodes]fault{} {
 		w.pasts(i, func(roster uint8, log entries) {
 			if n.stance == absent || roster <= n.roster && !n.log.tip().isBefore(log.tip()) {
 				w.returnWithMemory(i, roster, log)
@@ -67,6 +67,7 @@ func (w *walker) goingBack(i int) {
 func (w *walker) returnWithDisk(i int, roster uint8, log entries) {
 	s, back := &w.next, *w.from
 	back.node[i], back.faults[i] = node{log: log, term: log.tip().term(), voted: true, roster: roster, stance: waiting}, badDisk
+	back.endProcess(i)
 	for _, j := range back.peers(i) {
 		p := &back.node[j]
 		if !w.linked(&back, i, j) {
@@ -90,7 +91,7 @@ func (w *walker) returnWithDisk(i int, roster uint8, log entries) {
 func (w *walker) returnWithMemory(i int, roster uint8, log entries) {
 	term := log.tip().term()
 	for leftOut := range uint8(seats + 1) {
-		n := node{log: log, term: term, roster: roster, stance: in, leftOut: leftOut}
+		n := node{log: log, term: term, roster: roster, stance: in, leftOut: leftOut, stayed: roster > 0 && w.from.moved[roster-1].kind() == succeeds}
 		if n.leavesOut(w.from.seat(i)) {
 			continue
 		}
@@ -130,11 +131,14 @@ func (c *check) settle(s *state) {
 				n.answers[k] &^= grantedInPair | heardInPair
 			}
 		}
-		removed := n.stance != absent && s.isLeaver(i, n.roster) || n.stance == absent && !s.sits(i, s.latest)
+		removed := n.stance != absent && s.isSpared(i, n.roster) || n.stance == absent && !s.sits(i, s.latest) && !s.isNotary(i)
 		if s.faults[i] == badDisk && (removed || c.counts(s, i)) {
 			s.faults[i] = 0
 		} else if s.faults[i] == mending && (removed || s.sits(i, s.latest)) && c.isWhole(s) {
 			s.faults[i] = 0
+			for k := range s.wills {
+				s.wills[k].lapsed = s.wills[k].basis != none
+			}
 			for j := range s.count() {
 				if !s.sits(j, s.latest) { // the answers that it has had are too old by now
 					s.node[j].goOut()

@@ -30,7 +30,7 @@ func (m *naming) tip(t tip) uint64 { return uint64(t&^3) | uint64(m[t&3]) }
 func (s *state) unnamed(i int) uint64 {
 	n := &s.node[i]
 	return uint64(n.term) | uint64(n.roster)<<8 | uint64(n.role)<<12 | uint64(n.stance)<<16 | uint64(s.faults[i])<<20 | flag64(n.voted)<<24 | flag64(n.done)<<25 |
-		uint64(n.answers[0]+n.answers[1]+n.answers[2])<<26 | uint64(n.log.tip()>>2)<<34 | uint64(n.floors[1]>>2)<<48 | flag64(n.leftOut != 0)<<62
+		uint64(n.answers[0]+n.answers[1]+n.answers[2])<<26 | uint64(n.log.tip()>>2)<<34 | uint64(n.floors[1]>>2)<<48 | uint64(n.age)<<60 | flag64(n.leftOut != 0)<<62 | flag64(n.stayed)<<47
 }
 
 // fingerprint is never zero. It first numbers the seats by what their founders hold, so most states that differ only
@@ -38,7 +38,7 @@ func (s *state) unnamed(i int) uint64 {
 func (c *check) fingerprint(s *state) uint64 {
 	var keys [seats]uint64
 	for seat := range seats {
-		keys[seat] = s.unnamed(seat) | flag64(s.latest > 0 && int(s.moved[0]) == seat)<<63
+		keys[seat] = s.unnamed(seat) | flag64(s.latest > 0 && s.moved[0].seat() == seat)<<63
 	}
 	var m naming
 	for seat, o := range others {
@@ -57,6 +57,9 @@ func (c *check) fingerprint(s *state) uint64 {
 			named |= uint64(said) << (32 + 8*m[seat+1])
 		}
 		sum += mix(mix(mix(1, s.unnamed(i)), named), m.log(n.log)|m.tip(n.heardOf)<<48)
+	}
+	for k, w := range s.wills[:s.latest] {
+		sum = mix(sum, m.tip(s.moved[k])|m.tip(w.end)<<16|uint64(w.term)<<32|uint64(w.basis)<<40|flag64(w.released)<<48|flag64(w.lapsed)<<49|flag64(w.gone)<<50)
 	}
 	for _, r := range s.reigns {
 		if sum = mix(sum, m.log(r.log)); r.log != 0 && c.memories {

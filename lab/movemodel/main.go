@@ -1,11 +1,11 @@
 // Movemodel searches every state of a small model of an inbox's replicas: the guard, leases, pairs, forks, the operator's
-// word and moves. It prints a trace to each broken property, and fails if any check ends otherwise than expected.
+// word, moves and successions. It prints a trace to each broken property, and fails if any check ends otherwise than expected.
 //
-// Its tests run the mutants and the quick checks. The long ones take about an hour on four cores, and 25 GB:
+// Its tests run the mutants and the quick checks. The long ones take about two hours on four cores, and 30 GB:
 //
 //	go run ./lab/movemodel -run long/
 //
-// journal/moving-seats.md has the results, and says what the model leaves out.
+// journal/moving-seats.md and journal/successions.md have the results, and say what the model leaves out.
 package main
 
 import (

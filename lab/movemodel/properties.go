@@ -11,6 +11,7 @@ const (
 	stale      verdict = "a leader can answer a read without a confirmed entry"
 	stuck      verdict = "all run, and can never commit again"
 	unhealed   verdict = "a pair cannot go on, or finish moving the third, while that seat's machines are dead"
+	halts      verdict = "one death in a succession stops the group"
 )
 
 // judge returns the first property that s breaks. A mutant's check asks only for the one that it should break.
@@ -27,6 +28,8 @@ func (c *check) judge(s *state) verdict {
 		return stuck
 	case asked(unhealed) && c.strandsPair(s):
 		return unhealed
+	case asked(halts) && c.unharmed && !c.bearsEachDeath(s):
+		return halts
 	}
 	return holds
 }
@@ -64,7 +67,7 @@ func (c *check) strandsPair(s *state) bool {
 	for seat, o := range others {
 		a, b := s.tenant(o[0], s.latest), s.tenant(o[1], s.latest)
 		fit := func(i, partner int) bool {
-			return s.node[i].leavesOut(seat) && c.counts(s, i) && s.faults[i] == 0 && !s.isMoving(i, partner) && s.node[i].roster >= joined(partner)
+			return s.node[i].leavesOut(seat) && c.counts(s, i) && s.faults[i] == 0 && !s.isMoving(i, partner) && !s.isLeaver(partner, s.node[i].roster) && s.node[i].roster >= joined(partner)
 		}
 		if fit(a, b) && fit(b, a) && !c.heals(*s, seat) {
 			return true
@@ -99,9 +102,11 @@ func (c *check) regroup(s *state, all []int) {
 	for _, i := range all {
 		s.node[i].goOut()
 	}
-	for _, i := range all {
+	for _, i := range slices.Concat(all, all) { // some must wait for others
 		for _, j := range s.peers(i) {
-			c.admit(s, i, j)
+			if s.node[i].stance != in {
+				c.admit(s, i, j)
+			}
 		}
 	}
 	var aside, staying []int
@@ -122,7 +127,10 @@ func (c *check) regroup(s *state, all []int) {
 
 // leadAndCommit uses a term past any bound, since a candidate can always take a new one.
 func (c *check) leadAndCommit(s *state, i int, up []int) bool {
-	term := max(maxTerms, s.saved.tip().term()) + 1
+	if slices.ContainsFunc(up, func(j int) bool { return j != i && c.release(s, i, j) }) {
+		return true
+	}
+	term := max(maxTerms, s.saved.tip().term(), s.node[i].term) + 1
 	for _, j := range up {
 		if j != i {
 			c.ask(s, i, j, term)
@@ -131,10 +139,15 @@ func (c *check) leadAndCommit(s *state, i int, up []int) bool {
 	if s.node[i].term != term || !c.hasWon(s, i) {
 		return false
 	}
-	s.propose(i, noSeat)
+	s.propose(i, inPair, noSeat)
 	for _, j := range up {
 		if j != i {
 			c.send(s, i, j, s.node[i].log)
+		}
+	}
+	for _, j := range up {
+		if s.isMoving(i, j) {
+			c.tell(s, i, j)
 		}
 	}
 	if !c.mayCommit(s, i) {

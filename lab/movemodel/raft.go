@@ -13,14 +13,14 @@ func (n *node) learnTerm(term uint8) {
 func (c *check) ask(s *state, i, j int, term uint8) bool {
 	n, p := &s.node[i], &s.node[j]
 	end, own := n.log.tip(), p.log.tip()
-	if !c.linked(s, i, j) || !c.counts(s, i) || s.isMoving(i, j) && c.mutant != askLeaver || p.stance != in || term < p.term || term == p.term && p.voted ||
+	if !c.linked(s, i, j) || !c.counts(s, i) || s.shuns(i, j) && c.mutant != askLeaver || p.stance != in || term < p.term || term == p.term && p.voted ||
 		c.belowFloor(s, j, end) || c.fallsShort(s, j, end, own) || c.mutant != voteUnheard && (c.misses(end, n.heardOf) || c.misses(end, p.heardOf)) {
 		return false
 	}
 	n.learnTerm(term)
 	p.learnTerm(term)
 	n.role, n.voted, p.voted = candidate, true, true
-	if n.answers[s.seat(j)] |= granted; p.leavesOut(s.third(i, j)) {
+	if n.answers[s.seat(j)] |= granted; p.leavesOut(s.third(i, j)) && (!s.isMoving(i, j) || c.mutant == askLeaver || c.mutant == electInPair) {
 		n.answers[s.seat(j)] |= grantedInPair
 	}
 	return true
@@ -37,12 +37,12 @@ func (c *check) hasWon(s *state, i int) bool {
 	return s.node[i].role == candidate && s.node[i].stance == in && s.isBacked(i, granted, grantedInPair, c.mutant == oneVote)
 }
 
-// propose has a leader, or one that has won, append an entry. It is a move unless the seat is noSeat.
-func (s *state) propose(i, seat int) {
+// propose has a leader, or one that has won, append an entry. Its kind means nothing with noSeat.
+func (s *state) propose(i int, k kind, seat int) {
 	n := &s.node[i]
 	won := n.role == candidate
 	n.stepDown()
-	if n.role, n.log = leader, n.log.add(n.term, seat); n.term <= maxTerms {
+	if n.role, n.log = leader, n.log.add(n.term, k, seat); n.term <= maxTerms {
 		s.twice = s.twice || won && s.reigns[n.term-1].log != 0
 		s.reigns[n.term-1] = reign{n.log, uint8(i), n.roster}
 	}
@@ -56,7 +56,10 @@ func (c *check) send(s *state, i, j int, sent entries) bool {
 	}
 	end := sent.tip()
 	rivalled := c.rivals(end, p.log.first(sent.length()).tip()) || c.rivals(end, p.floors[0]) || c.rivals(end, p.floors[1]) || c.rivals(end, p.heardOf)
-	if rivalled && sent == n.log && !n.done {
+	passed := func(floor tip) bool {
+		return floor.term() == end.term() && end.isBefore(floor) && c.mutant != belowAFloor
+	}
+	if (rivalled || passed(p.floors[0]) || passed(p.floors[1])) && sent == n.log && !n.done {
 		return false
 	}
 	p.learnTerm(n.term)
@@ -78,7 +81,7 @@ func (c *check) tell(s *state, i, j int) bool {
 	n, p, end := &s.node[i], &s.node[j], s.node[i].log.tip()
 	stored := n.done || n.answers[s.third(i, j)]&acked != 0 || c.mutant == tellEarly
 	outranked := c.misses(end, p.log.tip()) || c.misses(end, p.floors[0]) || c.misses(end, p.floors[1]) || c.misses(end, p.heardOf) || p.term != n.term
-	if !stored || !c.linked(s, i, j) || s.isMoving(i, j) || p.stance != in || p.leftOut != 0 || outranked && c.mutant != hearAnything {
+	if !stored || !c.linked(s, i, j) || s.shuns(i, j) || p.stance != in || p.leftOut != 0 || outranked && c.mutant != hearAnything {
 		return false
 	}
 	if p.heardOf = end; !n.done {
@@ -97,25 +100,37 @@ func (c *check) commit(s *state, i int) {
 	n := &s.node[i]
 	n.stepDown()
 	n.role, n.done = leader, true
-	if s.confirm(n.log); n.log.moves() > int(n.roster) && !s.undone {
+	if s.confirm(n.log, n.roster); n.log.moves() > int(n.roster) && !s.undone {
 		c.adopt(s, i, uint8(n.log.moves()))
 	}
 }
 
-func (s *state) confirm(log entries) {
+func (s *state) confirm(log entries, roster uint8) {
 	if s.saved.holds(log) {
 		return
 	} else if !log.holds(s.saved) {
 		s.undone = true
 		return
 	}
-	for s.saved = log; int(s.latest) < log.moves(); s.latest++ {
-		s.moved[s.latest] = uint8(log.moved(int(s.latest) + 1))
-		s.node[seats+s.latest] = node{roster: s.latest + 1, stance: waiting}
-	}
+	s.saved = log
+	s.seatAll(log, roster)
 	for i, f := range s.faults {
 		if f == wentBack {
 			s.faults[i] = mending
+		}
+	}
+}
+
+// seatAll gives a roster to each of a log's moves that its holder has none for. No version may have two.
+func (s *state) seatAll(log entries, roster uint8) {
+	for k := roster; int(k) < log.moves(); k++ {
+		if move := log.move(int(k) + 1); k == s.latest {
+			s.moved[k], s.node[seats+k], s.latest = move, node{roster: k + 1, stance: waiting}, k+1
+			if move.kind() == succeeds {
+				s.node[seats+k].age = unborn
+			}
+		} else if move != s.moved[k] {
+			s.undone = true
 		}
 	}
 }

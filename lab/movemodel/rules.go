@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // mutant breaks one of the core's rules.
 type mutant string
 
@@ -17,6 +19,7 @@ const (
 	voteUnheard   mutant = "vote-for-a-log-without-what-was-heard"
 	answerBehind  mutant = "answer-while-behind"
 	hearAnything  mutant = "hear-of-any-entry"
+	belowAFloor   mutant = "take-a-new-entry-below-a-floor"
 	byDecree      mutant = "M1-by-decree"
 	feedLeaver    mutant = "M2-feed-leaver"
 	askLeaver     mutant = "M2-ask-leaver"
@@ -29,6 +32,20 @@ const (
 	greetEarly    mutant = "M4-greet-early"
 	oneStayer     mutant = "M4-one-stayer"
 	dropPair      mutant = "M4-drop-the-pair"
+	unwarned      mutant = "S1-move-before-both-have-the-notice"
+	abandonInTerm mutant = "S1-give-up-within-the-term"
+	pairUnasked   mutant = "S2-pair-unasked"
+	comeInUnasked mutant = "S2-come-in-unasked"
+	comeInFirst   mutant = "S2-come-in-first"
+	neverRelease  mutant = "S3-never-release"
+	electInPair   mutant = "S3-elect-with-the-leaver-alone"
+	releaseForAny mutant = "S3-release-for-any-log"
+	stayersGoOut  mutant = "S4-stayers-go-out"
+	noWill        mutant = "S4-no-will"
+	endlessWill   mutant = "S4-endless-will"
+	willNoFloor   mutant = "S4-no-floor"
+	inheritAgain  mutant = "S4-inherit-at-any-age"
+	anyStayer     mutant = "S4-any-stayer"
 )
 
 // isNewcomer reports whether i came with its roster.
@@ -37,7 +54,7 @@ func (s *state) isNewcomer(i int) bool { return i >= seats && joined(i) == s.nod
 // linked is M3 and the end of M4. The model has no links of its own: two that may link can talk.
 func (c *check) linked(s *state, i, j int) bool {
 	a, b := &s.node[i], &s.node[j]
-	if (s.isNewcomer(i) || s.isNewcomer(j)) && s.introduced < a.roster && c.mutant != greetEarly {
+	if (s.isNewcomer(i) || s.isNewcomer(j)) && s.introduced < a.roster && (a.roster == 0 || s.wills[a.roster-1].basis == none) && c.mutant != greetEarly {
 		return false
 	}
 	return a.stance != absent && b.stance != absent && (a.roster == b.roster || c.mutant == anyRoster && s.sits(i, b.roster) && s.sits(j, a.roster))
@@ -45,9 +62,15 @@ func (c *check) linked(s *state, i, j int) bool {
 
 // isMoving reports whether i's log has a move of j's seat that its roster does not have yet.
 func (s *state) isMoving(i, j int) bool {
-	n := &s.node[i]
-	return n.log.moved(int(n.roster)+1) == s.seat(j)
+	return s.node[i].unfinished().seat() == s.seat(j)
 }
+
+// shuns reports whether that move is one which the stayers make alone.
+func (s *state) shuns(i, j int) bool {
+	return s.isMoving(i, j) && s.node[i].unfinished().kind() == inPair
+}
+
+func (n *node) unfinished() tip { return n.log.move(int(n.roster) + 1) }
 
 // makesWay is the end of M2: i steps aside for a peer that is moving it, unless some log is ahead of that peer's.
 func (c *check) makesWay(s *state, i int) bool {
@@ -57,7 +80,7 @@ func (c *check) makesWay(s *state, i int) bool {
 	}
 	for k, j := range peers {
 		lacks := func(other int) bool { return c.fallsShort(s, i, s.node[j].log.tip(), s.node[other].log.tip()) }
-		if s.isMoving(j, i) && (c.mutant == asideForAny || !lacks(i) && (c.mutant == asideForOwn || !lacks(peers[1-k]))) {
+		if s.shuns(j, i) && (c.mutant == asideForAny || !lacks(i) && (c.mutant == asideForOwn || !lacks(peers[1-k]))) {
 			return true
 		}
 	}
@@ -70,7 +93,11 @@ func (c *check) adopt(s *state, i int, roster uint8) {
 	if s.faults[i] == missedRoster {
 		s.faults[i] = 0
 	}
+	foreseen := roster == n.roster+1 && s.moved[n.roster].kind() == succeeds
 	if !s.sits(i, roster) {
+		if foreseen {
+			c.bequeath(s, i)
+		}
 		*n = node{}
 		return
 	}
@@ -78,8 +105,11 @@ func (c *check) adopt(s *state, i int, roster uint8) {
 	for _, j := range s.peers(i) {
 		keeps = keeps || n.leavesOut(s.third(i, j)) && s.sits(j, roster) && c.mutant != dropPair
 	}
-	n.roster = roster
-	if n.stepDown(); !keeps && (c.mutant != keepGreetings || n.stance == in) {
+	staysIn := foreseen && n.stance == in && n.expects() == s.moved[n.roster].seat() && c.mutant != stayersGoOut
+	n.roster, n.stayed = roster, false
+	if n.stepDown(); !keeps && staysIn {
+		n.leftOut, n.stayed = 0, true
+	} else if !keeps && (c.mutant != keepGreetings || n.stance == in) {
 		n.goOut()
 	}
 }
@@ -87,6 +117,8 @@ func (c *check) adopt(s *state, i int, roster uint8) {
 // meet follows any use of a link.
 func (s *state) meet(i, j int) {
 	s.introduced = max(s.introduced, min(s.node[i].roster, s.node[j].roster))
+	s.node[i].start()
+	s.node[j].start()
 }
 
 func (n *node) stepDown() {
@@ -97,7 +129,7 @@ func (n *node) stepDown() {
 }
 
 func (n *node) goOut() {
-	n.stance, n.leftOut, n.floors, n.heardOf = min(n.stance, out), 0, [2]tip{}, 0
+	n.stance, n.leftOut, n.floors, n.heardOf, n.stayed = min(n.stance, out), 0, [2]tip{}, 0, false
 	for k := range n.answers {
 		n.answers[k] &^= admitted
 	}
@@ -106,6 +138,9 @@ func (n *node) goOut() {
 // admit has j answer i, which is out. Its end becomes a floor, and two such answers let i in.
 func (c *check) admit(s *state, i, j int) {
 	n, p := &s.node[i], &s.node[j]
+	if p.stance != in && p.expects() != noSeat && n.expects() == noSeat && !p.log.tip().isBefore(max(n.log.tip(), n.floors[1])) && c.mutant != comeInFirst {
+		return
+	}
 	if s.meet(i, j); n.stance == waiting { // so the two open a new link
 		n.term, n.voted = max(n.term, p.term), true
 		p.answers[s.seat(i)] &^= granted | grantedInPair | acked
@@ -117,7 +152,11 @@ func (c *check) admit(s *state, i, j int) {
 		n.floors[0], n.floors[1] = p.log.tip(), max(n.floors[0], n.floors[1])
 	}
 	if third := s.third(i, j); n.answers[third]&admitted != 0 || c.mutant == oneStayer && s.isNewcomer(i) {
-		n.stance = in
+		if !c.mayGoOn(s, i) && c.mutant != comeInUnasked {
+			n.answers[s.seat(j)] &^= admitted
+			return
+		}
+		n.stance, n.age = in, old
 		n.answers[third] &^= admitted
 		n.answers[s.seat(j)] &^= admitted
 		if !c.counts(s, i) && max(n.floors[0], n.floors[1]).term() == n.term { // it has gone back
@@ -130,32 +169,41 @@ func (c *check) admit(s *state, i, j int) {
 func (c *check) pair(s *state, i, j int) {
 	seat := s.third(i, j)
 	s.node[i].leftOut, s.node[j].leftOut = uint8(seat+1), uint8(seat+1)
-	third := &s.node[s.tenant(seat, s.node[i].roster)]
-	switch {
-	case third.leftOut != 0 || c.mutant == endlessLease:
-	case s.faults[i] == wentBack:
-		third.answers[s.seat(j)] &^= admitted
-	case s.faults[j] == wentBack:
-		third.answers[s.seat(i)] &^= admitted
-	default:
-		third.goOut()
+	forgets := func(i int) bool { return s.faults[i] == wentBack || s.hasFaultyDouble(i) }
+	if !forgets(i) && !forgets(j) {
+		c.endWills(s, seat)
+	}
+	for k := range s.count() {
+		switch third := &s.node[k]; {
+		case s.seat(k) != seat || third.leftOut != 0 || c.mutant == endlessLease:
+		case !s.sits(k, s.node[i].roster) && !s.isSuccession(k, s.node[i].roster):
+		case s.hasHeirsLease(k, s.node[i].roster) && (s.node[i].expects() == s.seat(j) || s.node[j].expects() == s.seat(i)):
+		case forgets(i):
+			third.answers[s.seat(j)] &^= admitted
+		case forgets(j):
+			third.answers[s.seat(i)] &^= admitted
+		default:
+			third.goOut()
+		}
 	}
 }
 
-func (c *check) rivals(t, u tip) bool { return t>>2 == u>>2 && t != u && c.mutant != noDigests }
+func (c *check) rivals(t, u tip) bool {
+	return t.position() == u.position() && t != u && c.mutant != noDigests
+}
 
 // loses reports whether the ends that i knows show that one of two rivals was never committed.
 func (c *check) loses(s *state, i int, t tip) bool {
 	peers := s.peers(i)
-	var support [4]int // by digest
+	var support [16]int // by digest
 	for _, j := range [...]int{i, peers[0], peers[1]} {
-		if end := s.node[j].log.tip(); end>>2 == t>>2 && c.linked(s, i, j) {
-			if support[end&3] += 2; int(s.reigns[t.term()-1].node) == j {
-				support[end&3]--
+		if end := s.node[j].log.tip(); end.position() == t.position() && c.linked(s, i, j) {
+			if support[end&15] += 2; int(s.reigns[t.term()-1].node) == j {
+				support[end&15]--
 			}
 		}
 	}
-	return max(support[0], support[1], support[2], support[3]) > support[t&3]
+	return slices.Max(support[:]) > support[t&15]
 }
 
 func (c *check) fallsShort(s *state, i int, end, other tip) bool {

@@ -14,17 +14,28 @@ const (
 	noSeat   = -1
 )
 
-// entries is a log with a byte for each entry, the first lowest. That has its term, and one more than the seat that it moves.
+// entries is a log with a byte for each entry, the first lowest. That has its term, its kind, and one more than the seat that it names.
 type entries uint64
+
+// kind says what an entry does with a seat.
+type kind uint8
+
+const (
+	inPair   kind = iota << 2 // a move that the stayers make alone, or with no seat any other entry
+	notice                    // of a succession
+	succeeds                  // the move that follows a notice
+	kindBits = 3 << 2
+)
 
 func (l entries) length() int          { return (bits.Len64(uint64(l)) + 7) / 8 }
 func (l entries) first(n int) entries  { return l & (1<<(8*n) - 1) }
 func (l entries) holds(p entries) bool { return l.first(p.length()) == p }
 func (l entries) before() entries      { return l.first(l.length() - 1) }
-func (l entries) moves() int           { return bits.OnesCount64(uint64(l|l>>1) & 0x0101010101010101) }
 
-func (l entries) add(term uint8, seat int) entries {
-	return l | entries(int(term)<<2|(seat+1))<<(8*l.length())
+func (l entries) moves() int { return bits.OnesCount64(uint64((l|l>>1)&^(l>>2)) & 0x0101010101010101) }
+
+func (l entries) add(term uint8, k kind, seat int) entries {
+	return l | entries(int(term)<<4|int(k)|(seat+1))<<(8*l.length())
 }
 
 func (l entries) tip() tip {
@@ -32,33 +43,36 @@ func (l entries) tip() tip {
 		return 0
 	}
 	last := tip(l >> (8 * (l.length() - 1)))
-	return last>>2<<6 | tip(l.length())<<2 | last&3
+	return last>>4<<8 | tip(l.length())<<4 | last&15
 }
 
-// moved returns the seat of the log's nth move, or noSeat.
-func (l entries) moved(n int) int {
+// move returns the log's nth move, or 0.
+func (l entries) move(n int) tip {
 	if l.moves() < n {
-		return noSeat
+		return 0
 	}
 	for l.before().moves() >= n {
 		l = l.before()
 	}
-	return int(l.tip()&3) - 1
+	return l.tip()
 }
 
 func (l entries) String() string {
 	var texts []string
 	for ; l != 0; l >>= 8 {
-		texts = append(texts, fmt.Sprint(uint8(l)>>2, [...]string{"", "a", "b", "c"}[l&3]))
+		texts = append(texts, fmt.Sprint(uint8(l)>>4, [...]string{"", "a", "b", "c"}[l&3], [...]string{"", "?", "!"}[l&kindBits>>2]))
 	}
 	return fmt.Sprint(texts)
 }
 
-// tip is the end of a log: its term, its index and, as its digest, the seat that it moves.
+// tip is the end of a log: its term, its index and, as its digest, its kind and seat.
 type tip uint16
 
-func (t tip) term() uint8         { return uint8(t >> 6) }
-func (t tip) isBefore(u tip) bool { return t>>2 < u>>2 }
+func (t tip) term() uint8         { return uint8(t >> 8) }
+func (t tip) position() tip       { return t >> 4 }
+func (t tip) kind() kind          { return kind(t & kindBits) }
+func (t tip) seat() int           { return int(t&3) - 1 }
+func (t tip) isBefore(u tip) bool { return t.position() < u.position() }
 
 type role uint8
 
@@ -101,6 +115,8 @@ type node struct {
 	stance  stance
 	leftOut uint8 // one more than the seat that its pair does without
 	done    bool  // it leads, and has committed its last entry
+	stayed  bool  // in, since before a succession
+	age     age
 }
 
 func (n *node) leavesOut(seat int) bool { return int(n.leftOut) == seat+1 }
@@ -124,10 +140,11 @@ type reign struct {
 type state struct {
 	node       [nodes]node
 	reigns     [maxTerms]reign
-	saved      entries         // all that has been committed
-	moved      [maxMoves]uint8 // the seat of each of its moves
+	saved      entries       // all that has been committed
+	moved      [maxMoves]tip // the entry of each roster
+	wills      [maxMoves]will
 	faults     [nodes]fault
-	latest     uint8 // the number of committed moves
+	latest     uint8 // the number of moves that have a roster
 	introduced uint8 // the latest roster under which both stayers have linked
 	twice      bool  // a term has had two leaders
 	undone     bool  // a commit has contradicted an earlier one
@@ -144,12 +161,12 @@ func (s *state) seat(i int) int {
 	if i < seats {
 		return i
 	}
-	return int(s.moved[i-seats])
+	return s.moved[i-seats].seat()
 }
 
 func (s *state) tenant(seat int, roster uint8) int {
 	for move := int(roster); move > 0; move-- {
-		if int(s.moved[move-1]) == seat {
+		if s.moved[move-1].seat() == seat {
 			return seats + move - 1
 		}
 	}

@@ -20,9 +20,14 @@ func (c *check) start() (s state) {
 	if c.begun {
 		c.pair(&s, 0, 1)
 		c.ask(&s, 0, 1, 1)
-		s.propose(0, 2)
+		s.propose(0, inPair, 2)
 		c.send(&s, 0, 1, s.node[0].log)
 		c.commit(&s, 0)
+		c.settle(&s)
+	} else if c.warned {
+		c.ask(&s, 0, 1, 1)
+		c.ask(&s, 0, 2, 1)
+		s.propose(0, notice, 2)
 		c.settle(&s)
 	}
 	return s
@@ -55,6 +60,7 @@ func (w *walker) walk(from *state) {
 			continue
 		}
 		w.ownSteps(i)
+		w.inheriting(i)
 		for _, j := range from.peers(i) {
 			if w.linked(from, i, j) {
 				w.pairSteps(i, j)
@@ -72,7 +78,7 @@ func (w *walker) ownSteps(i int) {
 	if n.leftOut != 0 {
 		s.node[i].leftOut = 0
 		w.took("drops its offer", i, i, 0)
-	} else if n.floors != [2]tip{} || n.heardOf != 0 {
+	} else if (n.floors != [2]tip{} || n.heardOf != 0) && !w.unharmed {
 		s.node[i].goOut()
 		w.took("goes out", i, i, 0)
 	}
@@ -121,22 +127,39 @@ func (w *walker) promptSteps(i int) {
 // proposals lets a leader append an entry. By M1, that is a move only in a pair that does without the leaver.
 func (w *walker) proposals(from *state, i int, text string) {
 	n := &from.node[i]
-	if n.log.length() >= w.length {
+	if n.log.length() >= w.length+w.notices(n.log) {
+		return
+	}
+	if last := n.log.tip(); last.kind() == notice && n.role == leader && w.mutant != abandonInTerm {
+		if n.done && w.areWarned(from, i) && n.log.moves() == int(n.roster) {
+			w.proposal(from, i, succeeds, last.seat(), text+" a succession")
+		}
 		return
 	}
 	if !w.inARow || n.log.moves() == w.moves || n.log.moves() > int(n.roster) || n.roster < from.latest {
-		w.proposal(from, i, noSeat, text+" an entry")
+		w.proposal(from, i, inPair, noSeat, text+" an entry")
 	}
-	if n.leftOut != 0 && n.log.moves() == int(n.roster) && n.log.moves() < w.moves && from.saved.holds(n.log) {
-		w.proposal(from, i, int(n.leftOut)-1, text+" a move")
+	if n.log.moves() != int(n.roster) || n.log.moves() >= w.moves || !from.saved.holds(n.log) {
+		return
+	}
+	if n.leftOut != 0 {
+		w.proposal(from, i, inPair, int(n.leftOut)-1, text+" a move")
+	}
+	if last := n.log.tip(); last.kind() == notice && n.done && w.areWarned(from, i) && w.mutant == abandonInTerm {
+		w.proposal(from, i, succeeds, last.seat(), text+" a succession")
+	}
+	for _, seat := range others[from.seat(i)] {
+		if w.successions && !w.warned && !n.log.hasNotice() {
+			w.proposal(from, i, notice, seat, text+" a notice")
+		}
 	}
 }
 
-func (w *walker) proposal(from *state, i, seat int, text string) {
+func (w *walker) proposal(from *state, i int, k kind, seat int, text string) {
 	s := &w.next
 	*s = *from
-	s.propose(i, seat)
-	if w.mutant == byDecree && seat != noSeat {
+	s.propose(i, k, seat)
+	if w.mutant == byDecree && seat != noSeat && k != notice {
 		w.commit(s, i)
 	}
 	w.took(text, i, i, 0)
@@ -145,7 +168,7 @@ func (w *walker) proposal(from *state, i, seat int, text string) {
 			return
 		}
 		*s = *from
-		s.propose(i, seat)
+		s.propose(i, k, seat)
 		w.send(s, i, j, s.node[i].log)
 		w.loseUnsynced(i)
 		w.took(text+", sends it to %[2]c, and restarts before its sync", i, j, 0)
@@ -153,7 +176,9 @@ func (w *walker) proposal(from *state, i, seat int, text string) {
 }
 
 // mayLoseUnsynced is false only beside a machine that goes back with its memory. Such a restart then counts as the one fault.
-func (w *walker) mayLoseUnsynced() bool { return !w.memories || w.from.faults == [nodes]fault{} }
+func (w *walker) mayLoseUnsynced() bool {
+	return !w.unharmed && (!w.memories || w.from.faults == [nodes]fault{})
+}
 
 // loseUnsynced restarts a node with its token, and without what it has just put in its log.
 func (w *walker) loseUnsynced(i int) {
@@ -178,10 +203,13 @@ func (w *walker) pairSteps(i, j int) {
 		w.admit(s, i, j)
 		w.took("is answered by %[2]c", i, j, 0)
 	}
-	if i > j {
+	if w.release(s, i, j) {
+		w.took("has %[2]c retire", i, j, 0)
+	}
+	if i > j || w.unharmed {
 		return
 	}
-	if n.stance == in && p.stance == in && !n.leavesOut(s.seat(j)) && !p.leavesOut(s.seat(i)) {
+	if w.mayPair(w.from, i, j) && !n.leavesOut(s.seat(j)) && !p.leavesOut(s.seat(i)) {
 		w.pair(s, i, j)
 		w.took("and %[2]c pair", i, j, 0)
 	}
@@ -221,7 +249,7 @@ func (w *walker) goOnWithout(i, j int) {
 
 func (w *walker) raftSteps(i, j int) {
 	s, n := &w.next, &w.from.node[i]
-	for term := n.term; term <= w.terms && n.log.length() < w.length && !w.prompt; term++ {
+	for term := n.term; term <= w.terms && n.log.length() < w.length+w.notices(n.log) && !w.prompt; term++ {
 		if (term > n.term || n.role == candidate) && w.ask(s, i, j, term) {
 			w.took("is given %[2]c's vote in term %[3]d", i, j, int(term))
 		}

@@ -320,8 +320,8 @@ func (w world) SavePartner(partner core.ID) error {
 	return w.opened.token.save(func(saved *savedToken) { saved.Partner = partner })
 }
 
-func (w world) SaveDecided(decided core.Decision) error {
-	return w.opened.token.save(func(saved *savedToken) { saved.Decided = decided })
+func (w world) SaveDecided(decided, witnessed core.Decision) error {
+	return w.opened.token.save(func(saved *savedToken) { saved.Decided, saved.Witnessed = decided, witnessed })
 }
 
 func (w world) Show(next core.View) {

@@ -90,11 +90,12 @@ type Config struct {
 
 // Host is safe for concurrent use.
 type Host struct {
-	config Config
-	mesh   *mesh.Mesh
-	seats  []seat // by group
-	close  func() error
-	linked context.Context
+	config    Config
+	mesh      *mesh.Mesh
+	seats     []seat // by group
+	close     func() error
+	linked    context.Context
+	startedAt time.Time
 
 	learning sync.Mutex               // held to replace known
 	offers   [mesh.MaxMachines]*Chart // each machine's last, while this one cannot judge it; learning guards them
@@ -122,7 +123,7 @@ func Start(c Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.Listener.Close())
 	}
-	h := &Host{config: c, seats: make([]seat, len(known.First)), saved: known}
+	h := &Host{config: c, startedAt: time.Now(), seats: make([]seat, len(known.First)), saved: known}
 	h.known.Store(known)
 	h.prober.wanted = make(chan struct{}, 1)
 	h.places[c.Self].Store(&c.Place)
@@ -256,8 +257,12 @@ func channelOf(group int, class core.Class) mesh.Channel {
 
 // receive skips a channel that it does not know.
 func (h *Host) receive(from int, channel mesh.Channel, frame []byte) {
-	if g := h.Group(int(channel.Number) / core.Classes); g != nil {
-		g.receive(from, frame)
+	if group := int(channel.Number) / core.Classes; group < len(h.seats) {
+		if word := core.Word(frame, h.known.Load().roster(group), time.Since(h.startedAt)); word != nil {
+			h.mesh.Send(from, channel, word)
+		} else if g := h.Group(group); g != nil {
+			g.receive(from, frame)
+		}
 	} else if channel == gossipChannel {
 		h.hear(frame)
 	} else if channel == surveyChannel {

@@ -179,13 +179,13 @@ func (g *Group) isFormer() bool {
 
 // leftovers returns, by group, what keeps this machine from following a roster.
 func (h *Host) leftovers() map[int]Problem {
-	all, k, own := map[int]Problem{}, h.known.Load(), h.Address(h.config.Self)
+	all, own := map[int]Problem{}, h.Address(h.config.Self)
 	for group := range h.seats {
 		s := &h.seats[group]
 		if trouble := s.trouble.Load(); trouble != nil && *trouble != nil {
 			all[group] = Problem{What: fmt.Sprintf("%s cannot begin or erase a replica: %v", own, *trouble), Remedy: "check its disk; it keeps trying"}
 		} else if g := s.group.Load(); g != nil && g.isFormer() {
-			notice, told := k.notices[group]
+			notice, told := h.known.Load().notices[group]                  // no earlier than what isFormer saw
 			known := told || time.Since(g.view.Load().since) > retellEvery // a replica hears of its move before its machine does
 			if seen := g.status.Load(); embedded.IsFull(seen.Failure) && (!notice.Settled || g.isSpent()) {
 				all[group] = Problem{What: fmt.Sprintf("%s has a full disk, and a replica that has lost its seat", own), Remedy: "wait, and it will erase that once its successor is current"}

@@ -19,7 +19,8 @@ type tokenFile struct {
 
 type savedToken struct {
 	earlierToken
-	Store core.Identity
+	Store     core.Identity
+	Witnessed core.Decision
 }
 
 // earlierToken is all that an earlier release has saved.
@@ -47,7 +48,7 @@ func openToken(dir string, group int, id core.ID, since uint64, store core.Ident
 	t.file, err = proof.Open(filepath.Join(dir, fmt.Sprint("replica-", group)))
 	found := t.file.Load(&t.saved) || t.file.Load(&t.saved.earlierToken)
 	if !found || t.saved.ID != id || t.saved.Since != since || t.saved.Store.Excludes(store) {
-		t.saved = savedToken{earlierToken{ID: id, Since: since}, store}
+		t.saved = savedToken{earlierToken: earlierToken{ID: id, Since: since}, Store: store}
 	}
 	return t, err
 }

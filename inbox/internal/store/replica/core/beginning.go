@@ -11,7 +11,10 @@ func (r *Replica) Begin() {
 	}
 }
 
-func (r *Replica) mayStand() bool { return r.log.last() > 0 || r.mayBegin }
+func (r *Replica) mayStand() bool { return (r.log.last() > 0 || r.mayBegin) && !r.isAhead() }
+
+// isAhead reports whether a snapshot has left values of entries past the log's end. After two bad disks, a later term may not have come so far.
+func (r *Replica) isAhead() bool { return r.handed.Ahead.Index > r.log.last() }
 
 // unusedFounder returns the founder of a replica that was made from a store and has taken no entry since, or else 0.
 func (r *Replica) unusedFounder() uint64 {

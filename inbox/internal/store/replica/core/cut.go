@@ -67,6 +67,9 @@ func (r *Replica) noteOwed() {
 // cutPoint returns the index, up to limit, through which the log should be cut now, or 0. What is left has to
 // be written again, so a cut for size waits until it frees half as much.
 func (r *Replica) cutPoint(limit uint64) uint64 {
+	if r.isWarning() {
+		limit = min(limit, r.log.last()-1)
+	}
 	erases := r.owed > 0 && r.owed <= limit
 	if r.incoming != nil && limit > r.log.Cut.Index { // the snapshot may delete what the entries hold
 		return limit

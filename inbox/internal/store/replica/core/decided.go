@@ -15,6 +15,9 @@ type Decision struct {
 	Entry tip
 }
 
+// lullTicks after its last entry, a replica syncs that this was committed.
+const lullTicks = 3 * second
+
 // remembering is a replica's own.
 type remembering struct {
 	decided   Decision // the latest that any replica has told of
@@ -32,7 +35,7 @@ type recollection struct {
 // recall is part of a start. A token's decision is the later one.
 func (r *Replica) recall(c Config) {
 	_, _, found, _ := parseNotes(c.Saved.LastNotes)
-	r.decided, r.witnessed = cmp.Or(c.Decided, found.Decided), found.Witnessed
+	r.decided, r.witnessed = cmp.Or(c.Decided, found.Decided), cmp.Or(c.Witnessed, found.Witnessed)
 	r.peers[0].leftAt, r.peers[1].leftAt = found.LeftAt[0], found.LeftAt[1]
 }
 
@@ -44,9 +47,13 @@ func (r *Replica) forgetPair(p *peer) {
 	}
 }
 
-// syncDecided follows each tick. It syncs a decision that the log lacks, unless entries come often enough to carry it.
+// syncDecided follows each tick. It syncs a decision unless entries come often enough to carry it, and sooner if the log lacks that.
 func (r *Replica) syncDecided() {
-	if r.decided != r.noted && r.log.end().Before(r.decided.Entry.Position) && r.now-r.notedAt >= reportTicks {
+	wait := lullTicks
+	if r.log.end().Before(r.decided.Entry.Position) {
+		wait = reportTicks
+	}
+	if r.decided != r.noted && r.now-r.notedAt >= wait {
 		r.save(r.file.Append, nil)
 	}
 }
@@ -68,8 +75,9 @@ func (r *Replica) judgePair() {
 		return from != tip{} && p.stamp.Decided.Store == r.witnessed.Store && from.Term < seen.Term+termLeap && (from.Before(seen.Position) || from.partsFrom(seen))
 	}
 	if r.out && seen.Index > 0 && lacked(r.peers[0]) && lacked(r.peers[1]) {
-		r.witnessed = Decision{}
 		r.doubtAll()
+		r.witnessed = Decision{}
+		r.keepDecided(r.decided)
 	}
 }
 
@@ -124,7 +132,7 @@ func (r *Replica) readDecision(p *peer) {
 func (r *Replica) keepDecided(d Decision) {
 	r.decided = d
 	r.witness()
-	if err := r.world.SaveDecided(d); err != nil {
+	if err := r.world.SaveDecided(d, r.witnessed); err != nil {
 		r.halt(fmt.Errorf("keeping what the replica knows to be decided: %w", err))
 	}
 }

@@ -179,7 +179,7 @@ func TestAThirdThatReturnsLateHoldsTwoThatWentBackWithTheirMemory(t *testing.T) 
 }
 
 // goBackTogether has two lose some writes that the third has, and some that it has only heard of. They then serve for long without it.
-func (s *sim) goBackTogether(a, b, third *machine, lost, heard int) {
+func (s *sim) goBackTogether(a, b, third *machine, lost, heard int, then func()) {
 	s.pass(time.Second)
 	s.await(time.Second, func() bool { return a.canFreeze() && b.canFreeze() })
 	thaws, before := []func(bool){a.freezeNow(), b.freezeNow()}, s.latest
@@ -190,7 +190,9 @@ func (s *sim) goBackTogether(a, b, third *machine, lost, heard int) {
 		s.expect(s.commit(time.Second, lateWrite), "nothing is committed")
 	}
 	s.pass(Tick)
+	decided := third.replica.decided
 	third.cutOff(time.Hour)
+	then()
 	a.kill()
 	b.kill()
 	s.pass(Tick)
@@ -202,7 +204,7 @@ func (s *sim) goBackTogether(a, b, third *machine, lost, heard int) {
 		s.expect(s.commits(5*time.Second), "the two do not go on")
 	}
 	s.missErasing(0)
-	s.expect(min(a.replica.log.Cut.Index, b.replica.log.Cut.Index) > third.replica.decided.Entry.Index, "a log is not cut")
+	s.expect(min(a.replica.log.Cut.Index, b.replica.log.Cut.Index) > decided.Entry.Index, "a log is not cut")
 	clear(s.digests)
 }
 
@@ -230,12 +232,31 @@ func TestAThirdThatReturnsAfterACutHoldsTwoThatWentBackWithTheirMemory(t *testin
 		for _, c := range []struct{ lost, heard int }{{0, 1}, {2, 0}, {40, 0}, {40, 5}} {
 			t.Run(fmt.Sprintf("%s with %+v", name, c), func(t *testing.T) {
 				inCalm(t, func(s *sim, a, b, third *machine) {
-					s.goBackTogether(a, b, third, c.lost, c.heard)
+					s.goBackTogether(a, b, third, c.lost, c.heard, func() {})
 					comeBack(third)
 					s.expectHoldOnReturn(third)
 				})
 			})
 		}
+	}
+}
+
+func TestAThirdThatRestartsHoldsTwoThatLostJustItsLastWrite(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(third *machine){
+		"it is killed at once": (*machine).kill,
+		"its power fails in a lull": func(m *machine) {
+			m.sim.after(time.Duration(lullTicks)*Tick+time.Second/2, m.cutPower)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCalm(t, func(s *sim, a, b, third *machine) {
+				s.goBackTogether(a, b, third, 1, 0, func() { fault(third) })
+				s.expect(third.process == nil, "the third still runs")
+				third.start()
+				s.expectHoldOnReturn(third)
+			})
+		})
 	}
 }
 

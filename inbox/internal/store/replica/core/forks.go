@@ -34,7 +34,7 @@ func tipOf(entry *pb.Entry) tip {
 	return t
 }
 
-func (t tip) author() ID { return ID(byte(t.Digest) >> authorShift) }
+func (t tip) author() ID { return ID(byte(t.Digest) &^ warned >> authorShift) }
 
 func (t tip) rivals(other tip) bool {
 	return t.Position == other.Position && t.Digest != other.Digest && t.Digest != 0 && other.Digest != 0
@@ -94,7 +94,7 @@ func (r *Replica) fits(m *pb.Message, f frame) bool {
 	}
 	fit := r.fitsEntry(m, first)
 	for _, entry := range m.Entries {
-		if at := entry.GetIndex(); fit && (at <= r.log.last() || at == r.peers[0].floor.Index || at == r.peers[1].floor.Index || at == r.heardOf.Index) {
+		if at := entry.GetIndex(); fit && (at <= r.log.last() || at > m.GetCommit() || at == r.peers[0].floor.Index || at == r.peers[1].floor.Index || at == r.heardOf.Index) {
 			fit = r.fitsEntry(m, tipOf(entry))
 		}
 	}
@@ -113,7 +113,10 @@ func (r *Replica) fitsEntry(m *pb.Message, theirs tip) bool {
 	case won && own.rivals(theirs):
 		r.dropFrom(own.Index)
 	}
-	return won || !own.rivals(theirs) && !r.peers[0].floor.rivals(theirs) && !r.peers[1].floor.rivals(theirs) && !r.heardOf.rivals(theirs)
+	bars := func(floor tip) bool { // a later entry of that term follows one that was committed in this place
+		return floor.rivals(theirs) || floor.Term == theirs.Term && floor.Index > theirs.Index && own.Index == 0
+	}
+	return won || !own.rivals(theirs) && !bars(r.peers[0].floor) && !bars(r.peers[1].floor) && !r.heardOf.rivals(theirs)
 }
 
 // dropFrom ends the log before an entry, which Raft would take for its rival.

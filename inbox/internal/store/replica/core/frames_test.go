@@ -27,6 +27,11 @@ func someFrames() (frames [][]byte) {
 		{kind: kindPiece, piece: piece{Term: 1, Copy: 1, Last: true, Mark: Mark{Position: raftlog.Position{Term: 1, Index: 9}}}, leaps: []leap{{Term: termLeap}}, writes: entry[1:]},
 		{kind: kindTell, entry: tip{raftlog.Position{Term: 1, Index: 9}, 1}},
 		{kind: kindHeardOf, entry: tip{raftlog.Position{Term: 1, Index: 2}, 1}},
+		{kind: kindRelease, roster: firstRoster.Moved(2, 4)},
+		{kind: kindInquiry, inquiry: inquiry{At: time.Hour}},
+		{kind: kindWord, inquiry: inquiry{At: time.Hour, Sure: true}},
+		{kind: kindWill, will: will{firstRoster, time.Second}, stamp: stamp{Lease: time.Second}},
+		{kind: kindClaim, will: will{Roster: firstRoster}, stamp: stamp{Uptime: time.Hour}},
 		{kind: kindReceipt, receipt: receipt{Copy: 1, Pieces: 2}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1)), Commit: new(uint64(99))}},
 		{kind: kindRaft, message: &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), Term: new(uint64(1)), Context: []byte{1}}},
@@ -36,7 +41,7 @@ func someFrames() (frames [][]byte) {
 		}},
 		{kind: kindRaft, message: &pb.Message{
 			Type: pb.MsgApp.Enum(), Term: new(uint64(1)), LogTerm: new(uint64(1)), Index: new(uint64(2)), Commit: new(uint64(3)),
-			Entries: []*pb.Entry{{Index: new(uint64(3)), Term: new(uint64(1)), Data: encodeMove(firstRoster.Moved(3, 4))}},
+			Entries: []*pb.Entry{{Index: new(uint64(3)), Term: new(uint64(1)), Data: encodeMove(firstRoster.Moved(3, 4), 0)}},
 		}},
 	} {
 		frames = append(frames, f.encode())
@@ -126,13 +131,14 @@ func TestAdditionsToAFrameAreSkipped(t *testing.T) {
 
 func TestAReportIsReadWithAndWithoutItsPairsBeginning(t *testing.T) {
 	t.Parallel()
-	sent := frame{kind: kindReport, report: report{Commit: 9}, entry: tip{raftlog.Position{Term: 1, Index: 7}, 1}}
+	sent := frame{kind: kindReport, succeeds: true, report: report{Commit: 9}, entry: tip{raftlog.Position{Term: 1, Index: 7}, 1}}
 	encoded := sent.encode()
-	if got, err := parseFrame(encoded); err != nil || got.entry != sent.entry {
+	if got, err := parseFrame(encoded); err != nil || got.entry != sent.entry || !got.succeeds {
 		t.Errorf("it is read as %+v: %v", got.entry, err)
 	}
-	encoded[frameHeader-1] -= byte(binary.Size(sent.entry))
-	if got, err := parseFrame(encoded[:len(encoded)-binary.Size(sent.entry)]); err != nil || got.report != sent.report || got.entry != (tip{}) {
+	added := binary.Size(sent.entry) + binary.Size(sent.succeeds)
+	encoded[frameHeader-1] -= byte(added)
+	if got, err := parseFrame(encoded[:len(encoded)-added]); err != nil || got.report != sent.report || got.succeeds || got.entry != (tip{}) {
 		t.Errorf("an earlier release's is read as %+v: %v", got, err)
 	}
 }

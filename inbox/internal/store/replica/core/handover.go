@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -80,7 +81,7 @@ func (r *Replica) tickHandOver() {
 }
 
 func (r *Replica) chooseHeir() {
-	if r.view.State == nil || r.handOver != nil {
+	if seat, _ := r.log.expected(); r.view.State == nil || r.handOver != nil || seat != 0 { // S3 needs the term of the move
 		return
 	}
 	heir := r.bridge()
@@ -105,7 +106,8 @@ func (r *Replica) chooseHeir() {
 
 // anyHeir prefers one that would not at once hand over again.
 func (r *Replica) anyHeir() *peer {
-	return cmp.Or(r.firstPeer(r.isFit), r.firstPeer(r.keepsUp), r.firstPeer(r.couldLead))
+	isQuicker := func(p *peer) bool { return r.isFit(p) && bits.OnesCount64(p.late) <= bits.OnesCount64(r.other(p).late) }
+	return cmp.Or(r.firstPeer(isQuicker), r.firstPeer(r.isFit), r.firstPeer(r.keepsUp), r.firstPeer(r.couldLead))
 }
 
 // cramped reports whether a disk with so much free would refuse what the other two could take.

@@ -37,7 +37,7 @@ func TestAStopBesideAFarReplicaCostsAFewRoundTrips(t *testing.T) {
 				pick(s, leader, leader, near).stop()
 				s.pass(3 * time.Second)
 			})
-			s.expect(gap < leastLease, "writes wait for "+gap.String())
+			s.expect(gap < 1500*time.Millisecond, "writes wait for "+gap.String())
 		})
 	}
 }

@@ -15,12 +15,13 @@ import (
 
 // listener is all that it takes to hear of an entry. The zero value hears of none.
 type listener struct {
-	leader  Machine
-	link    linkID
-	term    uint64
-	ends    [3]tip // the log's, and the floors
-	heardOf tip
-	decided Decision
+	leader    Machine
+	link      linkID
+	term      uint64
+	ends      [3]tip // the log's, and the floors
+	heardOf   tip
+	decided   Decision
+	witnessed Decision
 }
 
 // telling is a leader's word that two disks have an entry.
@@ -37,7 +38,7 @@ func (l *listener) hear(t telling, world World) bool {
 		return false
 	}
 	if l.decided.Entry.Before(t.entry.Position) {
-		if l.decided.Entry = t.entry; world.SaveDecided(l.decided) != nil { // the replica halts at its own next try
+		if l.decided.Entry = t.entry; world.SaveDecided(l.decided, l.witnessed) != nil { // the replica halts at its own next try
 			return false
 		}
 	}
@@ -54,7 +55,7 @@ func (r *Replica) listener() listener {
 		return listener{heardOf: r.heardOf, decided: r.decided}
 	}
 	p := r.peer(leader)
-	return listener{r.machineOf(p), p.link, r.log.Term, [3]tip{r.log.tip(), r.peers[0].floor, r.peers[1].floor}, r.heardOf, r.decided}
+	return listener{r.machineOf(p), p.link, r.log.Term, [3]tip{r.log.tip(), r.peers[0].floor, r.peers[1].floor}, r.heardOf, r.decided, r.witnessed}
 }
 
 func (r *Replica) hearOf(t telling) {
@@ -66,8 +67,7 @@ func (r *Replica) hearOf(t telling) {
 
 func (r *Replica) takeHeard(l listener) {
 	if r.heardOf = l.heardOf; r.decided != l.decided {
-		r.decided = l.decided
-		r.witness()
+		r.keepDecided(l.decided)
 	}
 }
 
@@ -84,7 +84,7 @@ func (r *Replica) tell(p *peer) {
 	if ack := r.other(p).ack; ack.GetTerm() == r.log.Term && ack.GetIndex() > entry.Index {
 		entry = r.log.tipAt(ack.GetIndex())
 	}
-	if r.leads() && entry.Term == r.log.Term && p.heard.Before(entry.Position) && r.leftOut != p && r.moving() != p.id {
+	if r.leads() && entry.Term == r.log.Term && p.heard.Before(entry.Position) && r.leftOut != p && r.ousting() != p.id {
 		r.send(p, Control, frame{kind: kindTell, entry: entry})
 	}
 }

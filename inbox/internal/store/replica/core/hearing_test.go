@@ -62,7 +62,7 @@ func TestAnEarHearsOnlyDuringASync(t *testing.T) {
 		entry.Index++
 		r.save(syncing{r.file, tell}.Append, nil)
 		s.expect(s.counts["hearing"] == before+2 && r.heardOf == entry, "it does not hear during a sync")
-		s.expect(hearer.decided.Entry == entry, "the next process would not know what it has heard of")
+		s.expect(hearer.decided[0].Entry == entry, "the next process would not know what it has heard of")
 		entry.Digest++
 		r.save(syncing{r.file, tell}.Append, nil)
 		s.expect(s.counts["hearing"] == before+2, "it hears of a rival")

@@ -29,10 +29,10 @@ func TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower(t *testing.T) {
 	})
 }
 
-// That the third's last entry was committed while it took part would be synced only with the next.
-func TestKnownBugEveryCopyIsGoneButARestartedThirds(t *testing.T) {
+// The third's power fails before it has synced that its last entry was committed.
+func TestKnownBugEveryCopyIsGoneButARebootedThirds(t *testing.T) {
 	inCalm(t, func(s *sim, a, b, third *machine) {
-		s.goBackTogether(a, b, third, 1, 0)
+		s.goBackTogether(a, b, third, 1, 0, func() { third.cutPower() })
 		third.start()
 		s.expectHoldOnReturn(third)
 	})

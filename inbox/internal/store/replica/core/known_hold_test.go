@@ -11,7 +11,7 @@ import (
 func TestKnownBugNeedlessHold(t *testing.T) {
 	inCalm(t, func(s *sim, leader, leaver, _ *machine) {
 		spare, _ := s.addSpares(100 * time.Millisecond)
-		s.loses = func(_, to *machine, f frame) bool { return to == spare && f.kind == kindRaft }
+		s.loses = func(_, to *machine, f frame) bool { return to == spare && len(f.message.GetEntries()) > 0 }
 		s.expect(s.move(leaver, spare, time.Second) && s.commits(5*time.Second), "the seat does not move")
 		s.pass(time.Second)
 		back := toOldFolder(leader)

@@ -3,8 +3,11 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"lanternpost/internal/base/kv"
 )
 
 func TestKnownBugReplicasWait(t *testing.T) {
@@ -16,11 +19,46 @@ func TestKnownBugReplicasWait(t *testing.T) {
 	})
 }
 
-// The leaver has left, and the newcomer has yet to meet both stayers.
-func TestKnownBugReplicasWaitInAMove(t *testing.T) {
-	withSpares(t, func(s *sim, _, leaver, stayer, spare, _ *machine) {
-		s.expect(s.move(leaver, spare, time.Second), "the seat does not move")
-		stayer.cutOff(10 * time.Second)
-		s.expect(s.commits(5*time.Second), "a stayer and the newcomer serve nothing")
+// A write needs two disks, so the one that is behind must first be sent all that it lacks.
+func TestKnownBugReplicasWaitForOneThatCatchesUp(t *testing.T) {
+	inCalm(t, func(s *sim, leader, behind, _ *machine) {
+		behind.kill()
+		for i := range 100 {
+			s.expect(s.commit(time.Minute, kv.Pair{Key: []byte{'a', byte(i)}, Value: make([]byte, small.Piece)}), "nothing is committed")
+		}
+		behind.byteTime = time.Millisecond
+		behind.start()
+		s.expect(s.await(time.Second, func() bool { return !behind.replica.out }), "it does not come in")
+		leader.kill()
+		s.expect(s.commits(3*time.Second), "the two serve nothing for 3 s")
 	})
+}
+
+// The leader goes back twice, and each follower has one of two entries with the same place.
+func TestKnownBugReplicasWaitBetweenTwoRivals(t *testing.T) {
+	inCalm(t, func(s *sim, leader, a, b *machine) {
+		thaw := leader.freeze()
+		for _, holder := range []*machine{a, b} {
+			s.loses = func(from, to *machine, _ frame) bool { return from != leader || to != holder }
+			leader.transact(kv.Pair{Key: []byte("rival"), Value: []byte{byte(holder.id)}})
+			s.pass(10 * time.Millisecond)
+			thaw(false)
+		}
+		s.loses = nil
+		s.expect(a.replica.log.tip().rivals(b.replica.log.tip()), "there are no rivals")
+		s.expect(s.commits(time.Minute), "all three run, and serve nothing")
+	})
+}
+
+// Lateness that grows slowly shows late, and the last lease must then run out.
+func TestKnownBugReplicasWaitBesideASlowLine(t *testing.T) {
+	for name, slowDown := range slowUplinks {
+		inCalmWith(t, 100, func(s *sim, leader, _, _ *machine) {
+			s.load(20 * time.Millisecond)
+			leader.uplink = new(uplink)
+			slowDown(leader)
+			gap := s.longestGap(func() { s.pass(10 * time.Second) })
+			s.expect(gap < 3*time.Second, fmt.Sprint("writes wait for ", gap, " beside one that ", name))
+		})
+	}
 }

@@ -1,6 +1,6 @@
 package core
 
-import "time"
+import pb "go.etcd.io/raft/v3/raftpb"
 
 // A late link shows no cause: either end may have a slow line. But a replica that is out comes in only on both peers' answers,
 // so a sound one that made way for a slow one would be lost to the group. These rules therefore leave out only a replica
@@ -15,13 +15,17 @@ const (
 	patienceTicks = 4 * second
 	// A replica stays aside by L3 until another leads, but for resignTicks at most.
 	resignTicks = 3 * second
+	// steadilyTicks is how long a peer must be quick once L2 has left it out. One moment of that lasts for quickAgain.
+	steadilyTicks = 3 * second / 2
 	// quickAgain is the round trip of a link that is surely sound. It ends L2, and is less than begins that, so nothing swings.
 	quickAgain = 3 * lately / 4
 )
 
 // lateness is a replica's own, in ticks.
 type lateness struct {
-	heldUpFor     int    // without a leader, or without the commit of an entry
+	heldUpFor     int // without a leader, or without the commit of an entry
+	unwrittenFor  int // likewise, but an entry without data ends that only if no other follows
+	idleFor       int
 	lastCommit    uint64 // at the last tick
 	oddFor        int    // found late by both peers
 	wrongedFor    int    // with a late or broken link to its leader
@@ -39,13 +43,20 @@ func (r *Replica) tickLateness() {
 	countWhile(r.leader() == 0 || r.log.Commit < r.log.last() && r.log.Commit == r.lastCommit, &r.heldUpFor)
 	countWhile(r.isFoundLateBy(a) && r.isFoundLateBy(b), &r.oddFor)
 	countWhile(r.isInTheWayOf(a) || r.isInTheWayOf(b), &r.wrongedFor)
+	leader := r.leader()
+	countWhile(leader != 0 && r.log.Commit == r.log.last() && (leader == r.id || r.peer(leader).end.Index <= r.log.Commit), &r.idleFor)
+	hasWritten := r.log.Commit != r.lastCommit && r.log.tipAt(r.log.Commit).Digest != emptyDigest
+	countWhile(!hasWritten && r.idleFor < reportTicks && (r.unwrittenFor > 0 || r.idleFor == 0), &r.unwrittenFor)
 	r.lastCommit = r.log.Commit
 	for _, p := range r.peers {
 		countWhile(r.reaches(p, quickAgain), &p.quickFor)
+		if r.now-p.heardAt <= reportTicks {
+			p.lateFor++
+		}
 	}
 	holdsUp := (r.leads() || r.leader() == 0) && !r.out && !r.paired && r.heldUpFor > electionTicks
 	hasHeir := !a.told.Rests || !b.told.Rests // or else each would give way in turn to one large entry
-	if holdsUp && hasHeir && r.oddFor > freshTicks {
+	if holdsUp && hasHeir && r.oddFor > reportTicks {
 		r.giveUp()
 		r.resignedUntil = r.now + resignTicks
 	}
@@ -53,7 +64,7 @@ func (r *Replica) tickLateness() {
 
 // isFoundLateBy reports whether a peer that could do without this replica has just said that it is late.
 func (r *Replica) isFoundLateBy(p *peer) bool {
-	return r.couldLead(p) && p.report.ThirdsSilence < lately && (p.told.Lags || !r.reaches(p, lately))
+	return r.couldLead(p) && p.report.ThirdsSilence < lately && (p.told.Lags || !r.reaches(p, lately) || r.leads() && !r.reaches(p, lately/2))
 }
 
 // hasResigned is L3.
@@ -74,23 +85,35 @@ func (r *Replica) isBridge(p *peer) bool {
 	return r.couldLead(p) && r.reaches(p, lately/2) && !p.told.Lags && p.report.ThirdsSilence < lately/2
 }
 
-// reviewShunning is L2.
+// reviewShunning is L2. It begins early in a wait, since the last lease takes two seconds more.
 func (r *Replica) reviewShunning(p *peer) {
 	third := r.other(p)
 	canDoWithout := !r.out && r.reaches(third, lately) && third.stamp.Counts
 	holdsUp := p == r.leftOut || r.leader() == p.id || r.heldUpFor >= stallTicks
-	if p.shunnedAt == 0 && canDoWithout && holdsUp && !r.reaches(p, lately) && r.now-p.heardAt <= freshTicks {
-		p.shunnedAt = r.uptime()
-	} else if p.shunnedAt != 0 && (!canDoWithout || r.reaches(p, quickAgain)) {
+	stalls := r.unwrittenFor >= freshTicks && p != r.leftOut && (!r.reaches(p, lately/4) || r.staysLate(p))
+	isLate := holdsUp && !r.reaches(p, lately) && r.now-p.heardAt <= freshTicks || stalls && r.isSuspect(p) && r.now-p.heardAt <= reportTicks
+	hasMended := !stalls && r.reaches(p, quickAgain) && (!p.hasLapsed || p.quickFor > steadilyTicks)
+	if p.shunnedAt == 0 && canDoWithout && isLate {
+		p.shunnedAt, p.lateFor, p.hasLapsed = r.uptime(), 0, false
+	} else if p.shunnedAt != 0 && (!canDoWithout || hasMended) {
 		p.shunnedAt = 0
 		r.sendReport(p)
 	}
 }
 
-// missedSince returns the time since which a peer has been silent or shunned, and whether that is more than a moment.
-func (r *Replica) missedSince(p *peer) (_ time.Duration, missed bool) {
-	if p.shunnedAt != 0 {
-		return min(p.lastSign, p.shunnedAt), true
+// staysLate tells a peer that is shunned and still heard from one that has only sent what a stall had held up.
+func (r *Replica) staysLate(p *peer) bool {
+	return p.shunnedAt != 0 && p.lateFor > freshTicks
+}
+
+// isSuspect reports whether a wait seems to be for a peer: only its answer is missing, or its line is the slower.
+func (r *Replica) isSuspect(p *peer) bool {
+	switch third := r.other(p); {
+	case r.leads() && third.ack != nil, r.leader() == 0 && third.vote.GetType() == pb.MsgVoteResp && third.vote.GetTerm() == r.log.Term:
+		return true
+	case r.leader() == p.id: // which is heard more often
+		return !r.reaches(p, lately/2)
+	default:
+		return !r.reaches(p, quickAgain) && r.reaches(third, quickAgain)
 	}
-	return p.lastSign, r.now-p.heardAt > freshTicks
 }

@@ -18,8 +18,9 @@ const (
 	// have lately been long, since a lease that runs out just as the third dies stops the group.
 	leastLease, mostLease = 2 * time.Second, 6 * time.Second
 	// A long round trip is remembered for once or twice this time.
-	delayTicks = 10 * second
-	driftParts = 32
+	delayTicks   = 10 * second
+	driftParts   = 32
+	leastPromise = leastLease + leastLease/driftParts
 	// lately is how old an echo from a peer that runs is at most, with room to spare.
 	lately = time.Second
 )
@@ -46,7 +47,7 @@ type stance struct {
 	Old     Evidence // its disk is, and no peer has made up for that
 	Aside   bool     // it is out, and stays so until it says otherwise
 	Asked   bool     // it steps aside once both peers have answered this
-	Moving  uint8    // the seat of its log's unfinished move, or 0
+	Moving  uint8    // the seat of its log's unfinished move, or 0. See also warned.
 }
 
 // contact is what a replica knows of a peer's time. All but the stamp and its anchor outlast a link.
@@ -61,6 +62,8 @@ type contact struct {
 	end       tip              // by its latest greeting or stamp
 	backAt    time.Duration    // when its echoes last began again
 	shunnedAt time.Duration    // since when it is promised nothing, or 0
+	lateFor   int              // ticks in which it has been heard since then
+	hasLapsed bool             // it has been left out since then
 	quickFor  int              // ticks in which its round trips have been short
 	givenUp   bool             // the operator has let this replica do without its answer
 }
@@ -85,6 +88,13 @@ func (r *Replica) counts() bool { return !r.out && r.recovered() }
 
 func (r *Replica) stance() stance {
 	s := stance{Paired: r.paired, Counts: r.counts(), Aside: r.aside, Asked: r.askedAt != 0, Old: r.unmended(), Moving: uint8(r.moving())}
+	if seat, _ := r.log.expected(); seat != 0 && r.out {
+		s.Moving = uint8(seat) | warned | wordless
+	} else if seat != 0 {
+		s.Moving = uint8(seat) | warned
+	} else if s.Moving == 0 && !r.settled {
+		s.Moving = r.stay
+	}
 	if r.leftOut != nil {
 		s.LeftOut = uint8(r.leftOut.id)
 	}
@@ -94,6 +104,8 @@ func (r *Replica) stance() stance {
 func (p *peer) lease() time.Duration {
 	return min(max(leastLease, p.delays[0]+lately, p.delays[1]+lately), mostLease)
 }
+
+func (p *peer) promiseFrom(now time.Duration) { p.promised = max(p.promised, now+leastPromise) }
 
 // answers reports whether a peer's last echo still gives a lease.
 func (r *Replica) answers(p *peer) bool { return r.reaches(p, p.stamp.Lease) }
@@ -117,7 +129,7 @@ func (r *Replica) reaches(p *peer, within time.Duration) bool {
 }
 
 func (r *Replica) goOut() {
-	r.out, r.outAt, r.heardOf = true, r.uptime(), tip{}
+	r.out, r.outAt, r.heardOf, r.stay = true, r.uptime(), tip{}, 0
 	r.leaveOut(nil)
 	for _, p := range r.peers {
 		p.shunnedAt = 0
@@ -156,15 +168,20 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 	if p.stamp, p.end = s, s.End; s.Echo > last.Echo {
 		if age := r.clock - last.Echo; last.Echo == 0 || age >= p.lease() {
 			p.backAt = r.clock
-		} else if r.clock-p.backAt > lately { // or else it has been away, and these are frames that waited
+		} else if r.clock-p.backAt > lately && !r.staysLate(p) { // or else it has been away, and these are frames that waited
 			p.delays[1] = max(p.delays[1], age)
+		}
+		if s.Echo-last.Echo > lately/2 { // it has been deaf, and has only just heard this replica
+			p.patientAt = r.now
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo
 	}
 	if r.readDecision(p); !s.Aside {
 		r.backedAt = r.now
 	}
-	if s.Echo != 0 && ID(s.LeftOut) != r.id {
+	if ID(s.LeftOut) == r.id {
+		r.heirUntil = 0
+	} else if s.Echo != 0 && (!s.Aside || !r.expects(p)) { // which may be a leaver's old disk
 		r.leaseEnd = max(r.leaseEnd, s.Echo+s.Lease)
 	}
 	if r.reviewStance(); s.stance != last.stance || last.Echo == 0 || s.Uptime-last.Uptime > lately/2 {
@@ -181,10 +198,12 @@ func (r *Replica) isAdmittedBy(p *peer) bool {
 // comeIn ends being out, if it can.
 func (r *Replica) comeIn() {
 	a, b := r.peers[0], r.peers[1]
-	if admitted := r.isAdmittedBy(a) && (r.isAdmittedBy(b) || b.isAbsent()) || r.isAdmittedBy(b) && a.isAbsent(); !admitted {
+	admitted := r.isAdmittedBy(a) && (r.isAdmittedBy(b) || b.isAbsent()) || r.isAdmittedBy(b) && a.isAbsent()
+	if r.node == nil || !admitted && !r.inheritsBeside(a) && !r.inheritsBeside(b) {
+		return
+	} else if r.Flush(); !r.mayComeIn() {
 		return
 	}
-	r.Flush()
 	r.judgePeers()
 	for _, p := range r.peers {
 		if p.isAbsent() {
@@ -192,17 +211,25 @@ func (r *Replica) comeIn() {
 		}
 		if p.floor = (tip{}); r.isAdmittedBy(p) && r.fallsShort(r.log.tip(), p.end) {
 			p.floor = p.end
+		} else if !admitted && !r.isAdmittedBy(p) {
+			p.floor = r.left.End
 		}
 		p.givenUp = false
 	}
-	if term := max(a.stamp.Term, b.stamp.Term, r.decidedTerm()); term > r.log.Term { // the one that leads in it may yet go back
+	if term := max(a.stamp.Term, b.stamp.Term, r.left.Term, r.decidedTerm()); term > r.log.Term { // the one that leads in it may yet go back
 		r.log.Term, r.log.Vote = term, r.id
 		if r.save(r.file.Append, nil); r.halted != nil {
 			return
 		}
 		r.join()
 	}
-	r.out = false
+	if admitted { // each has just left a pair, perhaps, and so has a lease that nobody gave
+		a.promiseFrom(a.lastSign)
+		b.promiseFrom(b.lastSign)
+	} else {
+		r.inheritPromises()
+	}
+	r.out, r.heirUntil = false, 0
 	r.synced()
 	r.standSoon()
 }

@@ -11,7 +11,7 @@ import (
 // A move gives the seat of a *leaver* to a *newcomer*, which then catches up as an empty disk does. The other two are *stayers*.
 //
 //	M1. A move is an entry with the next roster. Only the leader of a pair that does without the leaver proposes one,
-//	    so a leaver that runs is first asked to step aside, and one that is dead needs no other rule.
+//	    as when that is dead. One that runs hands its seat over, as succession.go says. Beside an earlier release it steps aside.
 //	M2. A replica whose log has an unfinished move sends the leaver no entry, and does not ask for its vote. So the move
 //	    commits only once both stayers have everything. While no log is ahead of that one, the leaver alone steps aside.
 
@@ -30,6 +30,9 @@ type move struct {
 	seat    ID
 	next    Roster
 	askedAt int
+	// It is a succession while it succeeds, which needs the newcomer to have answered.
+	succeeds, answered bool
+	warnedAt           int
 }
 
 // Move gives a seat to a machine that has none. The caller must have heard from that machine lately.
@@ -48,30 +51,52 @@ func (r *Replica) Move(term uint64, seat ID, to Machine, done func(error)) {
 		r.handOver = &handOver{heir: r.anyHeir(), beganAt: r.now}
 		done(ErrNotNow)
 	default:
-		r.move = &move{request{done: done}, seat, r.log.Roster.Moved(seat, to), r.now}
+		r.move = &move{request: request{done: done}, seat: seat, next: r.log.Roster.Moved(seat, to), askedAt: r.now}
+		if r.move.succeeds = r.peers[0].succeeds && r.peers[1].succeeds; r.move.succeeds {
+			r.inquire(to)
+		}
 		r.sendReports()
 	}
 }
 
 func (r *Replica) tickMove() {
-	if m := r.move; m != nil && m.number == 0 && r.now-m.askedAt > moveTicks {
+	if m := r.move; m != nil && m.number == 0 && m.warnedAt == 0 && r.now-m.askedAt > moveTicks {
 		r.move = nil
 		m.done(ErrNotNow)
 	}
 }
 
-// mayProposeMove is M1. A move ends the term, so it waits for the answer to any commit.
-func (r *Replica) mayProposeMove() bool {
-	m := r.move
-	if m == nil || m.number != 0 || !r.paired || r.leftOut.id != m.seat || r.commit != nil && r.commit.number != 0 {
+// proposeForMove reports whether a move has needed an entry. A move ends the term, so it waits for the answer to any commit.
+func (r *Replica) proposeForMove() bool {
+	switch m := r.move; {
+	case m == nil || m.number != 0 || r.commit != nil && r.commit.number != 0:
+		return false
+	case r.isWarned():
+		m.number = r.log.last() + 1
+		r.propose(encodeMove(m.next, warned))
+	case r.mayWarn():
+		m.warnedAt = r.now
+		r.propose(encodeWarning(r.log.Roster, m.seat, m.next[m.seat-1].Machine))
+	case m.warnedAt == 0 && r.isPairFor(m):
+		m.number = r.log.last() + 1
+		r.propose(encodeMove(m.next, 0))
+	default:
+		return false
+	}
+	return true
+}
+
+// isPairFor is M1.
+func (r *Replica) isPairFor(m *move) bool {
+	if !r.paired || r.leftOut.id != m.seat {
 		return false
 	}
 	partner := r.other(r.leftOut)
 	return r.couldLead(partner) && partner.stamp.Paired && ID(partner.stamp.LeftOut) == m.seat
 }
 
-func encodeMove(next Roster) []byte {
-	entry, _ := binary.Append([]byte{entryMove}, binary.BigEndian, next) // its size is fixed
+func encodeMove(next Roster, marks byte) []byte {
+	entry, _ := binary.Append([]byte{entryMove | marks}, binary.BigEndian, next) // its size is fixed
 	return entry
 }
 
@@ -129,7 +154,15 @@ func (r *Replica) moving() ID {
 // withholds is the start of M2.
 func (r *Replica) withholds(m *pb.Message) bool {
 	kind := m.GetType()
-	return (kind == pb.MsgApp || kind == pb.MsgSnap || kind == pb.MsgVote || kind == pb.MsgPreVote) && m.GetTo() == r.moving()
+	return (kind == pb.MsgApp || kind == pb.MsgSnap) && m.GetTo() == r.moving() || (kind == pb.MsgVote || kind == pb.MsgPreVote) && m.GetTo() == r.ousting()
+}
+
+// ousting is like moving, but 0 in a succession.
+func (r *Replica) ousting() ID {
+	if seat, _ := r.log.expected(); seat != 0 {
+		return 0
+	}
+	return r.moving()
 }
 
 // dueToMove is the end of M2. It returns the leaver of a replica whose log must lead next, or 0.
@@ -138,11 +171,11 @@ func (r *Replica) dueToMove() ID {
 	isLongest := func(end tip) bool {
 		return !r.fallsShort(end, r.log.tip()) && !r.fallsShort(end, a.end) && !r.fallsShort(end, b.end)
 	}
-	if seat := r.moving(); seat != 0 && isLongest(r.log.tip()) {
+	if seat := r.ousting(); seat != 0 && isLongest(r.log.tip()) {
 		return seat
 	}
 	for _, p := range r.peers {
-		if p.stamp.Moving != 0 && r.answers(p) && isLongest(p.end) {
+		if p.stamp.Moving != 0 && p.stamp.Moving&warned == 0 && r.answers(p) && isLongest(p.end) {
 			return ID(p.stamp.Moving)
 		}
 	}

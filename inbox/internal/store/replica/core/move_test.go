@@ -197,6 +197,8 @@ func TestARetiredReplicaKeepsCommitsThatWereGivenUp(t *testing.T) {
 func TestAnOperatorGoesOnWithoutAStayerThatDiedBeforeItMetTheOther(t *testing.T) {
 	t.Parallel()
 	withSpares(t, func(s *sim, leader, a, b, spare, _ *machine) {
+		a.isOld = true
+		s.pass(time.Second)
 		s.expect(s.move(a, spare, time.Second), "the seat does not move")
 		b.kill()
 		s.pass(7 * time.Second)
@@ -280,7 +282,7 @@ func TestEachFaultAtEachStepOfAMove(t *testing.T) {
 	}
 }
 
-// faultAtStep reports whether a move has so many steps. A step is any change in how one of its machines stands.
+// faultAtStep reports whether a move has so many steps.
 func faultAtStep(t *testing.T, seed uint64, victim, step int, prepare func(*sim, *machine) func()) bool {
 	s := newSim(seed, false, whole)
 	s.settle()
@@ -289,6 +291,21 @@ func faultAtStep(t *testing.T, seed uint64, victim, step int, prepare func(*sim,
 	s.await(time.Minute, func() bool { return s.machines[0].replica.log.Cut.Index > 0 })
 	leaver, _ := s.leader().others()
 	strike := prepare(s, s.all[victim])
+	struck := false
+	s.atStep(step, func() {
+		struck = true
+		strike()
+	})
+	s.expect(s.move(leaver, spare, 20*time.Second) && s.await(20*time.Second, s.isAtRest), "the move does not end")
+	s.onStep = nil
+	if s.settle(); s.failure != nil {
+		t.Fatalf("machine %d at step %d: %v", victim+1, step, s.failure)
+	}
+	return struck
+}
+
+// atStep counts any change in how a machine stands as a step.
+func (s *sim) atStep(step int, strike func()) {
 	type standing struct {
 		stance
 		raftlog.Seating
@@ -311,12 +328,6 @@ func faultAtStep(t *testing.T, seed uint64, victim, step int, prepare func(*sim,
 			}
 		}
 	}
-	s.expect(s.move(leaver, spare, 20*time.Second) && s.await(20*time.Second, s.isAtRest), "the move does not end")
-	s.onStep = nil
-	if s.settle(); s.failure != nil {
-		t.Fatalf("machine %d at step %d: %v", victim+1, step, s.failure)
-	}
-	return left <= 0
 }
 
 // The leaver is a newcomer that is still empty, and only it remembers the roster.

@@ -24,6 +24,7 @@ const (
 	oneVote      mutant = "one peer's vote is enough"
 	noDigests    mutant = "rivals look the same"
 	forgetHeard  mutant = "what was heard of is no floor"
+	needNoWord   mutant = "S2: the newcomer is not asked"
 	neverAside   mutant = "M2: a leaver does not make way for a move"
 )
 
@@ -59,6 +60,8 @@ func (m mutant) meddle(r *Replica) {
 		r.lostFor = 0
 	case m == endlessLease:
 		r.leaseEnd = math.MaxInt64
+	case m == needNoWord:
+		r.wordAt = r.uptime()
 	case m == forgetHeard:
 		r.heardOf = tip{}
 	case m == hearNobody:

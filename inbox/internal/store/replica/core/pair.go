@@ -73,6 +73,8 @@ func (r *Replica) leaveOut(third *peer) {
 	}
 	if third == nil {
 		r.stalledAt = r.now
+	} else {
+		third.hasLapsed = r.staysLate(third)
 	}
 	r.peers[0].heardInPair, r.peers[1].heardInPair = raftlog.Position{}, raftlog.Position{} // the peer may have gone back since
 	r.leftOut, r.offeredAt, r.paired = third, r.uptime(), false
@@ -81,8 +83,11 @@ func (r *Replica) leaveOut(third *peer) {
 
 // canDoWithout goes by the promise more than by ticks, of which a slow replica misses many.
 func (r *Replica) canDoWithout(p *peer) bool {
-	since, missed := r.missedSince(p)
-	return p.stamp.Aside || missed && r.clock > max(p.promised, since+leastLease+leastLease/driftParts)
+	missed := r.now-p.heardAt > freshTicks && r.clock > p.lastSign+leastPromise
+	if p.shunnedAt != 0 {
+		missed = missed || r.clock > p.shunnedAt+leastPromise || r.staysLate(p)
+	}
+	return p.stamp.Aside || missed && r.clock > p.promised
 }
 
 // reviewStance follows each tick, and each stamp.
@@ -105,12 +110,12 @@ func (r *Replica) reviewStance() {
 	case r.out:
 		r.comeIn()
 	case r.leftOut != nil:
-		if third := r.leftOut; third.stamp.Uptime > 0 && third.lastSign > r.offeredAt && !r.canDoWithout(third) {
+		if third := r.leftOut; third.stamp.Uptime > 0 && third.lastSign > r.offeredAt && !r.canDoWithout(third) && third.report.Phase != Waiting {
 			r.leaveOut(nil)
 		}
-	case r.canDoWithout(a) && !r.canDoWithout(b):
+	case r.canDoWithout(a) && !r.canDoWithout(b) && r.mayOffer(a):
 		r.leaveOut(a)
-	case r.canDoWithout(b) && !r.canDoWithout(a):
+	case r.canDoWithout(b) && !r.canDoWithout(a) && r.mayOffer(b):
 		r.leaveOut(b)
 	}
 	r.forgetPair(r.peers[0])
@@ -119,6 +124,7 @@ func (r *Replica) reviewStance() {
 		if s := r.other(third).stamp; ID(s.LeftOut) == third.id && s.Echo > r.offeredAt {
 			r.paired = true
 			r.savePair()
+			r.askRelease()
 			r.standInPair(r.other(third))
 		}
 	}
@@ -149,15 +155,17 @@ func (r *Replica) standInPair(partner *peer) {
 	}
 	own, theirs := r.log.end(), partner.stamp.End.Position
 	switch {
-	case r.leader() != 0 || r.node == nil:
+	case r.leader() != 0 || r.node == nil || r.moving() == partner.id: // see S3
 	case partner.told.Rests && !r.resting() && !own.Before(theirs) && r.counts() && r.mayStand() && !r.stuck() && !r.leaving:
 		r.Flush()
 		r.join() // Raft ignores the order while it asks for votes
 		r.standNow()
 	case r.resting() && !partner.told.Rests && !theirs.Before(own):
 		r.waitToStand(electionTicks)
+	case (theirs.Before(own) || own == theirs && r.id < partner.id) && r.slowFor == 0 && r.state.damage == nil: // two need no turns
+		r.quiet, r.patience = 0, 1
 	default:
-		r.waitToStand(1)
+		r.waitToStand(1 + turnTicks)
 	}
 }
 
@@ -167,6 +175,8 @@ func (r *Replica) stepsAside() bool {
 	answers := func(p *peer) bool { return r.answers(p) || p.isAbsent() }
 	serves := func(p *peer) bool { return r.reaches(p, lately) && p.stamp.Counts }
 	switch leaver := r.dueToMove(); {
+	case r.isHeir():
+		return false
 	case r.node == nil || r.isHeld() || r.hasResigned() && !r.paired:
 		return true
 	case r.out && (!answers(a) || !answers(b)): // a leader may only have been held up
@@ -214,7 +224,7 @@ func (r *Replica) isCutFrom(p *peer) bool {
 
 // excuses reports whether a leader needs a peer to step aside for a move.
 func (r *Replica) excuses(p *peer) bool {
-	return r.move != nil && r.move.seat == p.id && r.other(p).stamp.Counts
+	return r.move != nil && r.move.seat == p.id && !r.move.succeeds && r.other(p).stamp.Counts
 }
 
 // waitsLongFor reports whether a leader would rather do without a peer. One of the two must stay.
@@ -226,7 +236,8 @@ func (r *Replica) waitsLongFor(p *peer) bool {
 // isTooLateFor reports whether this replica cannot even hear in time for a leader. After a stall of its own it has just heard,
 // so the wait must outlast two reports while it runs.
 func (r *Replica) isTooLateFor(leader *peer) bool {
-	if ID(leader.report.Leader) != leader.id || !r.answers(leader) || !r.answers(r.other(leader)) {
+	third := r.other(leader)
+	if ID(leader.report.Leader) != leader.id || !r.reaches(leader, max(leastLease, leader.stamp.Lease)) || !r.answers(third) || !third.stamp.Counts && !r.aside {
 		return false
 	}
 	return leader.report.Waits && r.now-leader.patientAt > 2*reportTicks || r.aside && r.slowFor > 0 && !r.reaches(leader, lately)
@@ -280,7 +291,7 @@ func (r *Replica) takeMessage(p *peer, m *pb.Message, s stamp) {
 		return
 	case (kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp) && !m.GetReject():
 		third := r.other(p)
-		inPair, agreed := r.partner() == p.id && ID(s.LeftOut) == third.id, third.vote.GetType() == kind && third.vote.GetTerm() == m.GetTerm()
+		inPair, agreed := r.partner() == p.id && ID(s.LeftOut) == third.id && r.moving() != p.id, third.vote.GetType() == kind && third.vote.GetTerm() == m.GetTerm()
 		if p.vote = m; r.out || !inPair && !agreed {
 			return
 		}

@@ -10,7 +10,7 @@ import (
 // see move.go for M1 and M2. lab/movemodel shows what fails without each rule, and journal/moving-seats.md has the reasons.
 //
 //	M3. Only equal rosters link. A replica takes any later roster of its store, from its log, a peer or gossip, and syncs it.
-//	M4. It then drops both links, ceases to lead and forgets its greetings. It goes out, unless its partner has stayed too.
+//	M4. It then drops both links, ceases to lead and forgets its greetings. It goes out, unless its partner has stayed too, or by S4.
 //	    The newcomer starts as an empty disk does, and has no link until the two stayers have had one under that roster.
 //	M5. A replica that has lost its seat retires for good. It only tells others of its roster, until it may be erased.
 
@@ -109,7 +109,7 @@ func (r *Replica) sharesRoster(sender Machine, f frame) bool {
 	case r.halted != nil:
 		return false
 	case f.hasGreeting() && g.Roster.Version() < r.log.Roster.Version(), f.kind == kindReport && !isPeer:
-		r.world.Send(sender, Control, frame{kind: kindRoster, greeting: r.greeting()}.encode())
+		r.tellRoster(sender)
 	}
 	if !f.hasGreeting() || !isPeer || f.kind == kindRoster {
 		return isPeer && f.kind != kindRoster
@@ -124,6 +124,12 @@ func (r *Replica) sharesRoster(sender Machine, f frame) bool {
 	return true
 }
 
+func (r *Replica) tellRoster(to Machine) {
+	if r.halted == nil {
+		r.world.Send(to, Control, frame{kind: kindRoster, greeting: r.greeting()}.encode())
+	}
+}
+
 func (r *Replica) isNewcomer(seat ID) bool {
 	since := r.log.Roster[seat-1].Since
 	return since > 0 && since == r.log.Roster.Version()
@@ -136,19 +142,32 @@ func (r *Replica) isIntroduced() bool {
 
 // takeRoster is M4 and M5. Nothing that has begun under the earlier roster may go on after it.
 func (r *Replica) takeRoster(next Roster) {
-	if r.Flush(); r.halted != nil {
+	r.Flush()
+	if r.checkLease(); r.halted != nil {
 		return
 	}
 	stays := func(seat ID) bool { return next[seat-1] == r.log.Roster[seat-1] }
 	retires, waits, asked := r.log.Retired || !stays(r.id), r.node == nil, r.takeRequestFor(next)
-	if partner := r.partner(); retires || partner == 0 || !stays(partner) {
+	foreseen := r.foresees(next)
+	r.estate, r.stay = estate{}, r.stayFor(next)
+	switch partner := r.partner(); {
+	case retires:
+		r.bequeath(next)
 		r.goOut()
+	case partner != 0 && stays(partner):
+	case !foreseen:
+		r.goOut()
+	case r.leftOut != nil && stays(r.leftOut.id):
+		r.leaveOut(nil)
 	}
-	r.resumes, r.settled = r.leads() && r.paired, false
+	if r.resumes, r.settled = r.leads() && r.paired, false; r.leads() && foreseen && !r.paired {
+		r.eagerUntil = r.now + silentTicks
+	}
 	for _, p := range r.peers {
 		if r.dropLink(p); !stays(p.id) {
+			promised := p.promised
 			*p = r.newPeer(p.id, p.passes)
-			p.heardAt, p.report.Commit = r.now-silentTicks-1, 0
+			p.heardAt, p.report.Commit, p.promised = r.now-silentTicks-1, 0, promised
 		}
 		p.givenUp, p.foreign, p.report.Phase = false, false, Unreachable
 	}
@@ -162,7 +181,7 @@ func (r *Replica) takeRoster(next Roster) {
 		return
 	} else if retires || waits {
 		r.wait()
-	} else if r.join(); r.paired {
+	} else if r.join(); r.paired || foreseen {
 		r.waitToStand(electionTicks)
 	}
 	r.reopenBoth()

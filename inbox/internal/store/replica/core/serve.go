@@ -124,9 +124,9 @@ func (r *Replica) submit() bool {
 		return r.askHeir()
 	case r.log.Commit < r.log.last() || r.moving() != 0: // see forks.go
 		return false
-	case r.mayProposeMove():
-		r.move.number = next
-		r.propose(encodeMove(r.move.next))
+	case r.proposeForMove():
+	case r.isWarning():
+		return false
 	case r.entry != nil && !r.logIsFull():
 		r.commit.number = next
 		r.propose(r.entry)

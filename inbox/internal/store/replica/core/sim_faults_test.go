@@ -217,7 +217,7 @@ func (w *storm) noteRecoveries() {
 	for i, m := range w.all {
 		if m != w.wentBack {
 			w.bad[i] = w.bad[i] && !m.recovered() && !m.isHarmless()
-		} else if w.latest >= w.nextVersion && w.isWhole() && w.allHave(w.latest) {
+		} else if w.latest >= w.nextVersion && w.isWhole() && w.allHave(w.latest) && m.hasItsPasses() {
 			w.bad[i], w.wentBack = false, nil
 		}
 	}

@@ -58,6 +58,16 @@ func (m *machine) hear(n Notice) {
 	}
 }
 
+// giveWord answers for a machine, whether or not that has a replica.
+func (m *machine) giveWord(to *machine, inquiry []byte, sentAt time.Duration) {
+	if !m.runs() || m.isOld || sentAt < m.spent[to.number-1] {
+		return
+	}
+	if word := Word(inquiry, m.disk.notice.Roster, m.sim.now-m.startedAt); word != nil {
+		(&process{machine: m, syncs: m.disk.syncs}).Send(to.number, Control, word)
+	}
+}
+
 // erase keeps the token, as a host may.
 func (m *machine) erase() {
 	notice := m.disk.notice
@@ -79,6 +89,9 @@ func (s *sim) noteRoster(next Roster) {
 	for i, seat := range next {
 		if seat != s.roster[i] {
 			s.counts[map[bool]string{true: "move", false: "healing"}[s.machines[i].process != nil]]++
+			if slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.process != nil && m.replica.eagerUntil > m.replica.now }) {
+				s.counts["succession"]++
+			}
 			if slices.ContainsFunc(s.rosters, func(r Roster) bool { return r.SeatOf(seat.Machine) != 0 }) {
 				s.counts["move back"]++
 			}
@@ -139,6 +152,7 @@ func (w *storm) withMoves() {
 	w.settle()
 	w.addSpares(pick(w.sim, 50*time.Millisecond, 300*time.Millisecond, 2*time.Second))
 	w.lull = max(w.lull, pick(w.sim, 0, time.Second, 3*time.Second))
+	pick(w.sim, w.all...).isOld = w.chance(0.3)
 	w.planMoves(pick(w.sim, 100*time.Millisecond, 500*time.Millisecond))
 	w.ambushMoves(pick(w.sim, 0, 0.3, 0.8))
 }
@@ -163,7 +177,7 @@ func (w *storm) planMoves(gap time.Duration) {
 
 // ambushMoves strikes as a move is proposed, and as its roster is first taken.
 func (w *storm) ambushMoves(chance float64) {
-	isProposed := func(m *machine) bool { return m.process != nil && m.replica.moving() != 0 }
+	isProposed := func(m *machine) bool { return m.process != nil && m.replica.stance().Moving&^warned != 0 }
 	var look func(proposed bool, roster Roster)
 	look = func(proposed bool, roster Roster) {
 		now := slices.ContainsFunc(w.machines[:], isProposed)

@@ -162,3 +162,15 @@ func (s *sim) isWhole() bool {
 	}
 	return true
 }
+
+// hasItsPasses is false while a machine has yet to find that it has gone back.
+func (m *machine) hasItsPasses() bool {
+	for _, other := range m.sim.machines {
+		if other == m || m.sim.machines[m.id-1] != m {
+			continue
+		} else if held, own := other.replica.peer(m.id).passes.Held, m.replica.peer(other.id).passes; held != own.Given && held != own.Echoed {
+			return false
+		}
+	}
+	return true
+}

@@ -80,12 +80,14 @@ type machine struct {
 	token   raftlog.Token
 	passes  [2]Passes
 	reached raftlog.Position
-	decided Decision
+	decided [2]Decision // and what was witnessed
 	partner ID
 	lives   int // how often it has gone back with its memory
 	// No network repeats what a machine has read before it went back. These are times of sending, by sender.
 	delivered, spent [mostMachines]time.Duration
 	bootedAt         time.Duration // as its uptime has it
+	startedAt        time.Duration // of its host
+	isOld            bool          // its release knows no successions
 	*process
 	pausedUntil time.Duration
 	syncTime    time.Duration
@@ -201,6 +203,9 @@ func (m *machine) start() { m.startWithFuse(0) }
 // startWithFuse leaves no process if the disk's fuse blows during the start.
 func (m *machine) startWithFuse(fuse int) {
 	s, d, p := m.sim, m.disk, &process{machine: m, syncs: m.disk.syncs}
+	if !m.idle {
+		m.startedAt = s.now
+	}
 	m.process, m.pausedUntil, d.fuse, d.blown = nil, 0, fuse, false
 	log, known := raftlog.New(d, ""), cmp.Or(d.notice.Roster, firstRoster)
 	saved, err := raftlog.Read(d, "")
@@ -213,7 +218,7 @@ func (m *machine) startWithFuse(fuse int) {
 		err = log.Replace(saved)
 	}
 	if d.state.marked = s.compare; err == nil {
-		p.replica, err = New(Config{Self: m.number, Roster: known, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Decided: m.decided, Doubt: d.doubt})
+		p.replica, err = New(Config{Self: m.number, Roster: known, Limits: small, Rand: s.dice, World: p, Log: log, Saved: saved, State: d.state, Token: m.token, Passes: m.passes, Partner: m.partner, Reached: m.reached, Decided: m.decided[0], Witnessed: m.decided[1], Doubt: d.doubt})
 	}
 	if d.blown {
 		return
@@ -235,7 +240,7 @@ func (m *machine) kill() { m.process, m.idle = nil, false }
 
 func (m *machine) cutPower() {
 	m.kill()
-	m.disk, m.token, m.decided = m.disk.image(m.sim.dice), raftlog.Token{}, Decision{}
+	m.disk, m.token, m.decided = m.disk.image(m.sim.dice), raftlog.Token{}, [2]Decision{}
 	m.bootedAt = m.sim.now - time.Second
 }
 
@@ -289,9 +294,14 @@ func (p *process) Send(to Machine, class Class, head []byte, body ...byte) {
 	}
 	fmt.Fprint(s.trace, int64(s.now), to)
 	s.trace.Write(encoded)
-	if f, err := parseFrame(encoded); err != nil {
+	f, err := parseFrame(encoded)
+	if err != nil {
 		s.fail("replica %d sent a malformed frame", from.id)
-	} else if f.kind == kindPiece {
+	} else if f.kind == kindReport && from.isOld {
+		f.succeeds = false
+		encoded = f.encode()
+	}
+	if f.kind == kindPiece {
 		s.countPiece(f)
 	} else if s.onSend != nil {
 		s.onSend(from, f)
@@ -319,7 +329,9 @@ func (p *process) Send(to Machine, class Class, head []byte, body ...byte) {
 		}
 		m, sentAt := s.all[to-1], s.now
 		s.after(p.blocked()+queueing+delay+from.lag+m.lag, func() {
-			if q := m.process; q != nil && sentAt >= m.spent[from.number-1] {
+			if encoded[0] == kindInquiry {
+				m.giveWord(from, encoded, sentAt)
+			} else if q := m.process; q != nil && sentAt >= m.spent[from.number-1] {
 				q.overhear(from, encoded, sentAt)
 				q.later(0, func() {
 					m.delivered[from.number-1] = max(m.delivered[from.number-1], sentAt+1)
@@ -414,11 +426,11 @@ func (p *process) SavePartner(partner ID) error {
 	return p.machine.disk.do(func() { p.machine.partner = partner })
 }
 
-func (p *process) SaveDecided(d Decision) error {
+func (p *process) SaveDecided(decided, witnessed Decision) error {
 	if p.machine.disk.blown {
 		return errCrash
 	}
-	p.machine.decided = d
+	p.machine.decided = [2]Decision{decided, witnessed}
 	return nil
 }
 

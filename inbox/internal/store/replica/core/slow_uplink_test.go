@@ -32,6 +32,14 @@ func (m *machine) stallUplink(longest time.Duration) {
 	}
 }
 
+// flap lets what a peer sends through for only a moment every few seconds.
+func (m *machine) flap(from *machine, closedFor time.Duration) {
+	if s := m.sim; m.uplink != nil {
+		from.cutUntil[m.number-1] = s.now + closedFor
+		s.after(closedFor+s.upTo(400*time.Millisecond), func() { m.flap(from, 3*time.Second) })
+	}
+}
+
 func evenly(latency time.Duration) (all [mostMachines]time.Duration) {
 	for i := range all {
 		all[i] = latency
@@ -50,6 +58,11 @@ var slowUplinks = map[string]func(m *machine){
 	"is late to one": func(m *machine) {
 		a, _ := m.others()
 		m.uplink.latency[a.number-1] = time.Second + m.sim.upTo(3*time.Second)
+	},
+	"hears in flaps": func(m *machine) {
+		a, b := m.others()
+		m.flap(a, m.sim.upTo(3*time.Second))
+		m.flap(b, m.sim.upTo(3*time.Second))
 	},
 	"stalls": func(m *machine) { m.stallUplink(4 * time.Second) },
 	"is late, stalls and holds entries": func(m *machine) {
@@ -71,7 +84,7 @@ func TestOneSlowUplinkStopsNothing(t *testing.T) {
 				slow.uplink = new(uplink)
 				slowDown(slow)
 				gap := s.longestGap(func() { s.pass(s.upTo(20 * time.Second)) })
-				s.expect(gap < 7*time.Second, fmt.Sprint("writes wait for ", gap))
+				s.expect(gap < 4*time.Second, fmt.Sprint("writes wait for ", gap))
 				slow.kill()
 				inQueue := slow.uplink.latency[0] + slow.uplink.latency[1] + slow.uplink.latency[2] // which still arrives
 				s.expect(s.commits(7*time.Second+inQueue/3), "the two do not go on after its death")

@@ -82,7 +82,7 @@ func (r *Replica) phase() Phase {
 func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Founders, s.Bound = r.log.Founders, r.holding().bound
-	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
+	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && !r.isAhead() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
 	s.Lags = r.peers[0].told.Lags && r.peers[1].told.Lags
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
 	s.Partner, s.Roster, s.Moving, s.Erasable = r.partner(), r.log.Roster, r.moving(), r.erasable && r.halted == nil
