@@ -19,6 +19,8 @@ const (
 	// makes the processes' shares even out. It may also have what the other shards leave of that, so slow commits stay full.
 	storeTime   = 250 * time.Millisecond
 	leastFlight = 1536 << 10
+	// The shards share a further leastFlight for each sessionsAFlight, up to mostFlights, since so many may each have a message under way.
+	sessionsAFlight, mostFlights = 3000, 4
 	// roundTime is how long a line takes to give each session a portion.
 	roundTime = time.Second
 	// batchCost is what a batch weighs beside its loan.
@@ -27,8 +29,9 @@ const (
 
 // lineSet has a line for each shard.
 type lineSet struct {
-	parts   int64 // one for each shard
-	memory  int64 // for the portions of all that wait
+	parts   int64        // one for each shard
+	memory  int64        // for the portions of all that wait
+	spare   atomic.Int64 // the flight up to which a shard may have what the others leave
 	waiting atomic.Int64
 	flight  atomic.Int64
 	shards  [store.MaxShards]line
@@ -36,6 +39,7 @@ type lineSet struct {
 
 func newLines(shards int, memory int64) *lineSet {
 	all := &lineSet{parts: int64(shards), memory: memory}
+	all.spare.Store(leastFlight)
 	for i := range all.shards {
 		all.shards[i].lines = all
 		all.shards[i].portion.Store(math.MaxInt64)
@@ -47,11 +51,14 @@ func newLines(shards int, memory int64) *lineSet {
 // noteLeads takes the shards that this process leads, as bits, how many processes there are, and all their connections.
 // One that has lost a lead may still have most of that shard's streams, so its part goes by those if that is more than an even one.
 func (all *lineSet) noteLeads(leads uint64, processes, connections int) {
+	var sessions int64
 	for shard := range all.shards {
 		l := &all.shards[shard]
+		sessions += l.sessions.Load()
 		sharers := min(int64(processes), int64(connections)/all.parts/max(1, l.sessions.Load()))
 		l.sharers.Store(max(1, sharers*int64(^leads>>shard&1)))
 	}
+	all.spare.Store(leastFlight * min(max(1, sessions/sessionsAFlight), mostFlights))
 }
 
 // crowded returns a bit for each shard of whose streams this process has a large part, though it does not lead it.
@@ -178,7 +185,7 @@ func (l *line) least() int64 { return leastFlight / max(l.lines.parts, l.sharers
 
 func (l *line) hasRoom() bool {
 	return l.flight < l.least()+int64(l.round*storeTime.Seconds()/roundTime.Seconds()) ||
-		l.flight < leastFlight/l.sharers.Load() && l.lines.flight.Load() < leastFlight
+		l.flight < leastFlight/l.sharers.Load() && l.lines.flight.Load() < l.lines.spare.Load()
 }
 
 func (l *line) admit(weight int64) bool {

@@ -121,6 +121,23 @@ func TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave(t *testing.T) {
 	}
 }
 
+func TestSlowShardsShareMoreOnAMachineWithManyConnections(t *testing.T) {
+	for sessions, want := range map[int64]int{100: 1, 2 * sessionsAFlight: 2, 100 * sessionsAFlight: mostFlights} {
+		lines, served := newLines(64, 1<<30), 0
+		lines.shards[0].sessions.Store(sessions)
+		lines.noteLeads(1<<8-1, 50, 400_000)
+		for shard := range 8 {
+			l := &lines.shards[shard]
+			for l.enterAtOnce(leastFlight / 64) {
+			}
+			served += oneIf(l.flight > leastFlight/2)
+		}
+		if served != want {
+			t.Errorf("with %d connections, %d shards have a whole flight, want %d", sessions, served, want)
+		}
+	}
+}
+
 func TestABacklogIsCutIntoPortions(t *testing.T) {
 	t.Parallel()
 	s := &session{}

@@ -15,6 +15,7 @@ Each process has a *line* for each shard (`inbox/line.go`).
 | --- | --- |
 | A shard is given what it has lately saved in 250 ms, and its part of 1.5 MiB. | The store's queues stay short, so hellos, the service and the replicas' own traffic are answered. The fixed part evens out the processes' shares. |
 | It may also have what the other shards leave of that 1.5 MiB. Processes that do not lead it share as much, evenly or by their part of its streams. | Where commits take longer than 250 ms, a shard's own part would be all that it got. |
+| The shards share 1.5 MiB for each 3,000 connections, up to four times that. | A shard of [the large run](one-service.md#run-f) needs 2.2 MB a second, and a machine there serves two or three. |
 | The rest waits with its connection. A turn saves a portion, which is a second's work divided by those who wait. | Every source has a receipt every few seconds, and a batch still holds several messages. |
 | A connection reads ahead only its portion. | The pool for chat is seldom empty, and the backlog stays with the sources. |
 | Connections that have just had a turn alternate with the others. | A source that sends one message does not wait for a whole round. |
@@ -60,7 +61,7 @@ Three options were not built. A refusal with a time to wait costs each source a 
 
 - The rate falls as the store grows. A lone inbox went from 75,000 to 38,000 a second over three million messages, since each text's name is looked up in ever more tables.
 - A refill takes its CPU from the same machines. In one run the rate was 9,000 to 23,000 a second for 30 s after a machine had lost its disk.
-- When commits take well over 250 ms in every shard at once, a process has little more than 1.5 MiB under way, which can be less than the replicas would take.
+- When commits take well over 250 ms in every shard at once, a process has little more than its 1.5 to 6 MiB under way, which can be less than the replicas would take.
 - Sources are not slowed for a service that is behind. It read a third as much as they sent on replicas, and a tenth on a lone inbox, and the store holds the rest. One worker on a lone inbox then caught up at 8,000 to 18,000 a second.
 - All of a machine's shards erase at about the same time. The rate then dips to about half for ten seconds.
 - If a shard cannot give each connection one message in 12 s, sources still dial again. Their old connections are dropped, but the handshakes cost CPU.

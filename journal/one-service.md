@@ -156,3 +156,10 @@ The question was written before its cluster. Do sources that leave a starved mac
 | Cores that the hosts took | 32 to 46 | 39 to 45 | 44 to 56 | 34 to 42 |
 
 From second 20 to the zone's loss, the median shard had under 2% of late receipts, and a few had nearly all. The two that we traced had their sources on a starved machine, [which they left too slowly](bugs/sources-stay-on-a-starved-machine.md).
+
+After the zone's loss, half of the receipts stayed late for 40 s, while the machines used two of their six cores. Each late machine had just its fixed 1.5 MiB under way, for two or three shards that each need 2.2 MB a second.
+In 565 of 599 samples of a leader with a long line, a turn took between 0.25 and 1 s. So [the lines](lines.md) now allow more on a machine with many connections.
+
+## Run G
+
+The question was written before its cluster. Do those changes end the long waits, and the late half after a zone's loss? Four more machines in each zone are started, and those that score lowest in `bench/machine-speed.py` are given nothing.
