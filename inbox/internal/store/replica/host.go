@@ -5,7 +5,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -232,23 +231,6 @@ func (h *Host) tick(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// share returns the memory of a replica's state, and its limits. A replica keeps those while it runs,
-// so the machine leaves room for as many again as it has or should have.
-func (c Config) share(chart Chart, held int) (memory int64, limits core.Limits) {
-	const whole, mostParts = 4, 4
-	groups, machines := len(chart.First), len(chart.Members())
-	held = max(held, (3*groups+machines-1)/machines)
-	sharers := int64(min(groups, 2*held))
-	limits, parts := core.DefaultLimits, min(max(1, held/whole), mostParts) // many logs are shorter, since they are in memory too
-	limits.Cut, limits.Keep = limits.Cut/parts, limits.Keep/parts
-	if each := c.LogMemory / sharers; each > 0 && each < MaxLogMemory {
-		part := func(limit int) int { return int(int64(limit) * each / MaxLogMemory) }
-		limits.Cut, limits.Keep = min(limits.Cut, part(core.DefaultLimits.Cut)), min(limits.Keep, part(core.DefaultLimits.Keep))
-		limits.Changes = part(limits.Changes)
-	}
-	return min(c.Memory/sharers, embedded.MaxMemory), cmp.Or(c.limits, limits)
 }
 
 func channelOf(group int, class core.Class) mesh.Channel {
