@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
@@ -210,15 +211,18 @@ func (h *Host) checkAnyOpened() (damage error) {
 	return damage
 }
 
-// tick wakes all groups at once, so that their heartbeats share packets.
+// tick wakes all groups at once, and with other machines' groups, so that their heartbeats share packets and wake-ups.
 func (h *Host) tick(ctx context.Context) {
-	ticks := time.NewTicker(core.Tick)
+	ticks := time.NewTicker(pause.ToBeat(core.Tick))
 	defer ticks.Stop()
-	for {
+	for first := true; ; first = false {
 		select {
 		case <-ticks.C:
 		case <-ctx.Done():
 			return
+		}
+		if first {
+			ticks.Reset(core.Tick)
 		}
 		groups := h.opened()
 		h.noteBacklogs(groups)
