@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOneBurstOfLossDoesNotMakeAFullNodeDropsForGood(t *testing.T) {
+func TestOneBurstOfLossDoesNotMakeAFullNodePolicedForGood(t *testing.T) {
 	const line = 100 * mbit
 	var c Controller
 	c.Reset(NodeLimits(line))
