@@ -13,11 +13,13 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-// unlistExit passes so many epochs without the first exit that no tracker knows it.
-func (n *Network) unlistExit(others ...*directory.Tracker) {
-	for range 3 {
+// unlist passes some epochs without some relays. After three, no tracker knows them.
+func (n *Network) unlist(epochs int, nodes []*Node, others ...*directory.Tracker) {
+	for range epochs {
 		doc := n.edited(2, time.Now(), func(*consensus.Relay) {})
-		doc.Relays = slices.DeleteFunc(doc.Relays, func(r consensus.Relay) bool { return r.ID == n.Nodes[1].Listed.ID })
+		doc.Relays = slices.DeleteFunc(doc.Relays, func(r consensus.Relay) bool {
+			return slices.ContainsFunc(nodes, func(node *Node) bool { return node.Listed.ID == r.ID })
+		})
 		for _, tracker := range append(others, n.Directory) {
 			n.handTo(tracker, doc)
 			tracker.Refresh()
@@ -30,7 +32,7 @@ func TestACircuitOutlivesItsExitsListing(t *testing.T) {
 	t.Parallel()
 	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
 		conn := n.dialHosted(t)
-		n.unlistExit()
+		n.unlist(3, n.Nodes[1:2])
 		n.Nodes[0].Restart()
 		echo(t, conn, 3000, nil)
 	})
@@ -51,7 +53,7 @@ func TestACircuitToAnUnlistedExitOutlivesItsMiddlesRestarts(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			go func(running *directory.Tracker) { _ = running.Run(ctx) }(tracker)
 			time.Sleep(time.Second)
-			n.unlistExit(tracker)
+			n.unlist(3, n.Nodes[1:2], tracker)
 			stop()
 			tracker = testkit.Must(directory.NewTracker(config))
 			n.Directory = tracker
@@ -63,4 +65,33 @@ func TestACircuitToAnUnlistedExitOutlivesItsMiddlesRestarts(t *testing.T) {
 			echo(t, conn, 3000, nil)
 		}
 	})
+}
+
+// The authorities vote during the silence, and will list the relays again only in the next epoch.
+func TestACircuitOutlivesASilenceThatUnlistsItsRelays(t *testing.T) {
+	t.Parallel()
+	for name, silent := range map[string]func(*Network) []*Node{
+		"the entry":    func(n *Network) []*Node { return n.Nodes[:1] },
+		"the exit":     func(n *Network) []*Node { return n.Nodes[1:2] },
+		"every middle": func(n *Network) []*Node { return n.Nodes[2:] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
+				const length = 270 * time.Second
+				conn := n.dialHosted(t)
+				_ = conn.SetDeadline(time.Time{})
+				time.Sleep(2 * time.Second) // or the exit's TCP would be resending, at gaps of up to two minutes
+				for _, node := range silent(n) {
+					node.Cut()
+					time.AfterFunc(length, node.Heal)
+				}
+				began := time.Now()
+				n.unlist(1, silent(n))
+				echo(t, conn, 300, nil)
+				if late := time.Since(began) - length; late > 30*time.Second {
+					t.Errorf("the answer came %v after the silence", late)
+				}
+			})
+		})
+	}
 }
