@@ -112,13 +112,14 @@ func (r *Relay) judge(epoch uint64, build standing) onion.Verdict {
 	return onion.Verdict{}
 }
 
-// lacksRoom gives repairs some memory beyond what fills the relay for newcomers, and heirs half of that.
+// lacksRoom gives repairs some memory beyond what fills the relay for newcomers. Heirs get a little more,
+// since repairs may keep theirs for good, and an heir gives back as much as it takes.
 func (r *Relay) lacksRoom(build standing) bool {
 	switch build {
 	case newcomer:
 		return r.overloaded()
 	case heir:
-		return r.stateBytes() >= r.part*33/32
+		return r.stateBytes() >= r.part*35/32
 	case repair, withdrawal:
 		return r.stateBytes() >= r.part*17/16
 	default:
