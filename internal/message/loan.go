@@ -62,7 +62,7 @@ func (ch *channel) lend(borrower context.Context) *loan {
 }
 
 // redial is connect for the connection that is to carry the stream, after one on the circuit that has failed.
-func (ch *channel) redial(failed Circuit, failures int) (*connection, error) {
+func (ch *channel) redial(ctx context.Context, failed Circuit, failures int) (*connection, error) {
 	ch.mu.Lock()
 	l := ch.loan
 	ch.loan = nil
@@ -73,7 +73,7 @@ func (ch *channel) redial(failed Circuit, failures int) (*connection, error) {
 	case l != nil:
 		ch.awaitReturn(l)
 	}
-	return ch.connect(failed.Succession(ch.ctx), failures, false)
+	return ch.connect(failed.Succession(ctx), failures, false)
 }
 
 // use connects a transfer over the circuit. The loan lasts no longer than that connection.

@@ -169,6 +169,31 @@ func (c *connection) offerNext(to chan<- *connection) {
 	}
 }
 
+// bequest is the place of a circuit that has ended at its term's end with no heir, as when an epoch has ended under the heir's
+// build. The stream's next dials are heirs too, or it would wait at a full relay like a newcomer.
+type bequest struct {
+	from  Circuit
+	until time.Time
+}
+
+// follow takes a connection that has ended.
+func (b *bequest) follow(ended *connection, heirless bool) {
+	const life = time.Minute
+	if heirless {
+		b.from, b.until = ended.circuit, time.Now().Add(life)
+	} else if ended.welcomed {
+		*b = bequest{}
+	}
+}
+
+// claim returns the context for a dial.
+func (b *bequest) claim(ctx context.Context) context.Context {
+	if time.Now().Before(b.until) {
+		return b.from.Handover(ctx)
+	}
+	return ctx
+}
+
 // awaitWelcome reports false if the connection has ended first.
 func (c *connection) awaitWelcome() bool {
 	welcoming := make(chan struct{})
