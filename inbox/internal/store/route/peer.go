@@ -54,7 +54,7 @@ func newPeer(r *Router, place int) *peer {
 	drained := make(chan struct{})
 	close(drained)
 	p := &peer{Router: r, place: place, detour: place, arrived: make(chan struct{}, 1), ready: make(chan struct{}, 1), stop: make(chan struct{}), drained: drained}
-	p.soon = time.NewTimer(tick)
+	p.soon = time.AfterFunc(tick, func() { nudge(p.ready) })
 	return p
 }
 
@@ -94,8 +94,6 @@ func (p *peer) run() {
 				ready = nil
 				rest.Reset(wait)
 			}
-		case <-p.soon.C:
-			nudge(p.ready)
 		case <-rest.C:
 			ready = p.ready
 		case <-ticks.C:
