@@ -57,6 +57,9 @@ They also found [an older fault](bugs/third-takes-a-rival-below-its-floor.md), w
 
 In the simulation each of the four machines, and the leaver with the newcomer, is lost at each step of a move. Writes resume within 3 s, with no operator. A newcomer must first be filled, which takes longer for a large shard.
 
+On real processes, with 8 shards and 300 messages a second, a fourth machine joined, and one of the first three was killed as the first new replica's folder appeared.
+With 67f89e29 a shard stopped for good in both runs. Now no receipt took over 2.4 s in four runs. Without a kill, the six moves' slowest receipt took 0.25 s, and had taken 0.31 s. With one machine of 67f89e29, as a founder or as the newcomer, it took 0.21 s. Those are single runs.
+
 - A move has one more entry. Writes also wait for the newcomer to start, where the pair used to go on.
 - A newcomer that dies in a move costs the 2 s of any death, where it had cost nothing.
 - If the newcomer dies between the warning and the roster, and a second machine fails or restarts just then, the shard waits until the newcomer's machine runs again. An empty folder will do.

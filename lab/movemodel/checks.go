@@ -12,7 +12,7 @@ type check struct {
 	memories bool // machines may go back with theirs
 	operator bool // may have two go on without the third, if one of them has every commit
 
-	successions bool // a leaver may hand its seat over. A log has one notice at most, which does not count towards its length.
+	successions bool // a leaver may hand its seat over. A log has one warning at most, which does not count towards its length.
 	unharmed    bool // nobody restarts, goes out or pairs, and any one machine may then die
 
 	terms         uint8
@@ -23,7 +23,7 @@ type check struct {
 	prompt bool // answers are used at once or never, so an election and a commit are one step each
 	inARow bool // a leader of the latest roster appends nothing else while a move is left
 	begun  bool // the search starts as A and B have committed a move of C's seat
-	warned bool // it starts as A has appended a notice about C's seat
+	warned bool // it starts as A has appended a warning about C's seat
 }
 
 // sized names a check by its terms, the length of its logs, and its moves.

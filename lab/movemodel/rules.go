@@ -32,7 +32,7 @@ const (
 	greetEarly    mutant = "M4-greet-early"
 	oneStayer     mutant = "M4-one-stayer"
 	dropPair      mutant = "M4-drop-the-pair"
-	unwarned      mutant = "S1-move-before-both-have-the-notice"
+	unwarned      mutant = "S1-move-before-both-have-the-warning"
 	abandonInTerm mutant = "S1-give-up-within-the-term"
 	pairUnasked   mutant = "S2-pair-unasked"
 	comeInUnasked mutant = "S2-come-in-unasked"

@@ -22,8 +22,8 @@ type kind uint8
 
 const (
 	inPair   kind = iota << 2 // a move that the stayers make alone, or with no seat any other entry
-	notice                    // of a succession
-	succeeds                  // the move that follows a notice
+	warning                   // of a succession
+	succeeds                  // the move that follows a warning
 	kindBits = 3 << 2
 )
 

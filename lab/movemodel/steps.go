@@ -27,7 +27,7 @@ func (c *check) start() (s state) {
 	} else if c.warned {
 		c.ask(&s, 0, 1, 1)
 		c.ask(&s, 0, 2, 1)
-		s.propose(0, notice, 2)
+		s.propose(0, warning, 2)
 		c.settle(&s)
 	}
 	return s
@@ -127,10 +127,10 @@ func (w *walker) promptSteps(i int) {
 // proposals lets a leader append an entry. By M1, that is a move only in a pair that does without the leaver.
 func (w *walker) proposals(from *state, i int, text string) {
 	n := &from.node[i]
-	if n.log.length() >= w.length+w.notices(n.log) {
+	if n.log.length() >= w.length+w.warnings(n.log) {
 		return
 	}
-	if last := n.log.tip(); last.kind() == notice && n.role == leader && w.mutant != abandonInTerm {
+	if last := n.log.tip(); last.kind() == warning && n.role == leader && w.mutant != abandonInTerm {
 		if n.done && w.areWarned(from, i) && n.log.moves() == int(n.roster) {
 			w.proposal(from, i, succeeds, last.seat(), text+" a succession")
 		}
@@ -145,12 +145,12 @@ func (w *walker) proposals(from *state, i int, text string) {
 	if n.leftOut != 0 {
 		w.proposal(from, i, inPair, int(n.leftOut)-1, text+" a move")
 	}
-	if last := n.log.tip(); last.kind() == notice && n.done && w.areWarned(from, i) && w.mutant == abandonInTerm {
+	if last := n.log.tip(); last.kind() == warning && n.done && w.areWarned(from, i) && w.mutant == abandonInTerm {
 		w.proposal(from, i, succeeds, last.seat(), text+" a succession")
 	}
 	for _, seat := range others[from.seat(i)] {
-		if w.successions && !w.warned && !n.log.hasNotice() {
-			w.proposal(from, i, notice, seat, text+" a notice")
+		if w.successions && !w.warned && !n.log.hasWarning() {
+			w.proposal(from, i, warning, seat, text+" a warning")
 		}
 	}
 }
@@ -159,7 +159,7 @@ func (w *walker) proposal(from *state, i int, k kind, seat int, text string) {
 	s := &w.next
 	*s = *from
 	s.propose(i, k, seat)
-	if w.mutant == byDecree && seat != noSeat && k != notice {
+	if w.mutant == byDecree && seat != noSeat && k != warning {
 		w.commit(s, i)
 	}
 	w.took(text, i, i, 0)
@@ -249,7 +249,7 @@ func (w *walker) goOnWithout(i, j int) {
 
 func (w *walker) raftSteps(i, j int) {
 	s, n := &w.next, &w.from.node[i]
-	for term := n.term; term <= w.terms && n.log.length() < w.length+w.notices(n.log) && !w.prompt; term++ {
+	for term := n.term; term <= w.terms && n.log.length() < w.length+w.warnings(n.log) && !w.prompt; term++ {
 		if (term > n.term || n.role == candidate) && w.ask(s, i, j, term) {
 			w.took("is given %[2]c's vote in term %[3]d", i, j, int(term))
 		}

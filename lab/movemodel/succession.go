@@ -34,21 +34,21 @@ type will struct {
 	released bool // the leaver has made the roster, and no commit has
 }
 
-func (l entries) hasNotice() bool { return l&0x0404040404040404 != 0 }
+func (l entries) hasWarning() bool { return l&0x0404040404040404 != 0 }
 
-func (c *check) notices(l entries) int { return int(flag64(l.hasNotice())) }
+func (c *check) warnings(l entries) int { return int(flag64(l.hasWarning())) }
 
 // expects returns the seat of a succession that may be under way, or noSeat.
 func (n *node) expects() int {
 	if move := n.unfinished(); move.kind() == succeeds {
 		return move.seat()
-	} else if last := n.log.tip(); last.kind() == notice && n.log.moves() == int(n.roster) {
+	} else if last := n.log.tip(); last.kind() == warning && n.log.moves() == int(n.roster) {
 		return last.seat()
 	}
 	return noSeat
 }
 
-// areWarned is S1: the other stayer has acknowledged leader i's notice. Its disk may have gone bad since.
+// areWarned is S1: the other stayer has acknowledged leader i's warning. Its disk may have gone bad since.
 func (c *check) areWarned(s *state, i int) bool {
 	log := s.node[i].log
 	j := s.tenant(seats-s.seat(i)-log.tip().seat(), s.node[i].roster)

@@ -17,15 +17,15 @@ const (
 	resignTicks = 3 * second
 	// steadilyTicks is how long a peer must be quick once L2 has left it out. One moment of that lasts for quickAgain.
 	steadilyTicks = 3 * second / 2
-	// quickAgain is the round trip of a link that is surely sound. It ends L2, and is less than begins that, so nothing swings.
+	// quickAgain is the round trip of a link that is surely sound. It ends L2, unless writes still wait.
 	quickAgain = 3 * lately / 4
 )
 
 // lateness is a replica's own, in ticks.
 type lateness struct {
-	heldUpFor     int // without a leader, or without the commit of an entry
-	unwrittenFor  int // likewise, but an entry without data ends that only if no other follows
-	idleFor       int
+	heldUpFor     int    // without a leader, or without the commit of an entry
+	unwrittenFor  int    // likewise, but an entry without data ends that only if no other follows
+	idleFor       int    // with a leader, and no entry to commit
 	lastCommit    uint64 // at the last tick
 	oddFor        int    // found late by both peers
 	wrongedFor    int    // with a late or broken link to its leader
