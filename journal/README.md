@@ -45,6 +45,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [When a node's CPU is short](short-cpu.md)
 - [Thrift behind a node that sheds](thrift.md)
 - [A full machine](full-machine.md)
+- [Turns at a short CPU](turns.md)
 - [Overload that fed itself](whole-trains.md)
 - [A sudden surge](surge.md): six times the calm load
 - [Which mechanisms earn their place](mechanisms.md)

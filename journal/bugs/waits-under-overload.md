@@ -17,7 +17,6 @@ On seeds 1, 7711 and 7712, 9, 12 and 12 of those 20 cases fail, and 13, 12 and 1
 **Why it stays.** Its fixes are speed work, which this release leaves out.
 
 **Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 4 to 7, which `bench/bugs/run` plays. It failed on five of seeds 4 to 11, with as little as 0.61 of the goodput at full load.
-In `TestKnownBugAShortCPULosesGoodput`, an exit whose CPU carries about 5.3 Mbit/s is offered over four times that. On seeds 1 and 2 whole attachments then arrive at 0.4 of that rate at first, since all share the exit, and the slowest takes 100 s.
 With one of two real gateways left a tenth of a core, chat had [a p99 of 3 to 5 s](../full-machine.md#the-limit-between-two-trains).
 
 **An overloaded inbox** [keeps under 80% of its best rate](../lines.md#what-is-left) in three cases. A refill left 9,000 to 23,000 messages a second for 30 s, erasing halves the rate for ten seconds, and a lone store fell from 75,000 to 38,000 over three million messages. Those are single runs on real processes, and no test shows them.

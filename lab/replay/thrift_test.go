@@ -8,13 +8,14 @@ import (
 	"lanternpost/internal/testkit/exact"
 )
 
-// The surge's chat alone would take all of the relay's CPU, if each message had cells of its own.
+// The surge's chat alone would take all of the host's CPU, if each message had cells of its own.
 func TestASurgeAtAShortCPUIsAnsweredInTime(t *testing.T) {
 	t.Parallel()
 	const from, to, end = 5 * time.Second, 30 * time.Second, 50 * time.Second
 	for change, want := range map[string]struct{ mbit, after float64 }{
-		"exit0 cpu=1ms":  {3.5, 300},
-		"entry0 cpu=1ms": {1, 1500}, // which is then still carrying the surge's attachments
+		"exit0 cpu=1ms":           {3.5, 300},
+		"3s-999s client0 cpu=1ms": {1, 1500},
+		"entry0 cpu=1ms":          {1, 1500}, // which is then still carrying the surge's attachments
 	} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()

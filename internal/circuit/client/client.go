@@ -16,6 +16,7 @@ import (
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/flow"
+	"lanternpost/internal/circuit/pipe"
 	"lanternpost/internal/directory"
 	"lanternpost/internal/transport/cell"
 	"lanternpost/internal/transport/link"
@@ -68,6 +69,7 @@ type Client struct {
 
 	random                 *rand.Rand
 	memory                 flow.Memory
+	turns                  *pipe.Turns
 	users                  []*User
 	lingering              int // circuits that are closed, with bytes or a reset yet to deliver
 	catchingUp, refreshing bool
@@ -91,6 +93,7 @@ func New(config Config) *Client {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.endpoint = link.NewEndpoint(link.Config{Socket: config.Socket, Handler: handler{}, Memory: baseMemory, KeepAlive: c.keepAlive})
 	c.memory.Cells = &c.endpoint.Cells
+	c.turns = pipe.NewTurns(c.endpoint, &c.memory)
 	c.workers.Go(func() {
 		// A read fails when a phone's network goes or memory is short, and works again later.
 		for pause := firstReadPause; ; pause = min(2*pause, longestReadPause) {

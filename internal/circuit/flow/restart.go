@@ -29,7 +29,9 @@ func (s *Stream) Restart(now clock.Time) {
 	}
 	s.Release()
 	converses, firstHop, takesSignals, closed := s.Converses, s.FirstHop, s.TakesSignals, s.send.closed
+	held, moved := s.turn.held, s.turn.moved
 	s.Init(s.memory, now)
+	s.turn.held, s.turn.moved = held, moved
 	s.Converses, s.FirstHop, s.TakesSignals, s.send.closed, s.MayRestart = converses, firstHop, takesSignals, closed, true
 	for _, seg := range written {
 		s.send.segments.Push(segment{data: seg.data, bulk: seg.bulk, last: seg.last, continues: seg.continues})

@@ -33,7 +33,13 @@ func (s *Stream) firstTimeout() time.Duration {
 }
 
 // PunctualAck returns how long the acknowledgement of chat may take on a calm path, since the peer holds it for an answer.
-func (s *Stream) PunctualAck() time.Duration { return s.legs.roundTrip*5/4 + chatAckDelay }
+func (s *Stream) PunctualAck() time.Duration {
+	wait := s.legs.roundTrip*5/4 + chatAckDelay
+	if s.recv.saidSheds {
+		wait += thriftyPatience
+	}
+	return wait
+}
 
 func (s *Stream) timeout() time.Duration {
 	return min(s.firstTimeout()<<min(s.send.timeouts, 5), longestTimeout)
@@ -51,6 +57,8 @@ func (s *Stream) timeoutAt() clock.Time {
 		return clock.Lazy(max(snd.segments.At(0).sentAt, snd.progressAt) + s.timeout())
 	case s.askedAt != 0:
 		return clock.Lazy(max(s.askedAt, snd.progressAt) + s.timeout())
+	case snd.unsent() > 0 && snd.credit() <= 0 && snd.peer.sheds(): // a ration comes unasked
+		return clock.Lazy(snd.progressAt + max(s.timeout(), longWait))
 	case snd.unsent() > 0 && snd.credit() <= 0: // the news of more credit may be lost
 		return clock.Lazy(snd.progressAt + s.timeout())
 	}

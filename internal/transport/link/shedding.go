@@ -21,6 +21,7 @@ const (
 type shedding struct {
 	proven time.Duration
 	until  clock.Time
+	heldAt clock.Time // when bulk last took all that it was allowed, or the CPU had no room for more
 }
 
 // limitedByCPU takes how long the last period's packets lay unread. That counts by itself, since a node that chat alone fills has no limit for bulk.
@@ -39,6 +40,11 @@ func (s *shedding) update(now clock.Time, elapsed time.Duration, limited, swampe
 
 // Sheds reports whether the node has lately held bulk back for want of CPU.
 func (e *Endpoint) Sheds() bool { return e.now < e.access.shedding.until }
+
+// CPULimitsBulk reports whether the node sheds, and the bulk that it allows has lately been used up.
+func (e *Endpoint) CPULimitsBulk() bool {
+	return e.Sheds() && e.now-e.access.shedding.heldAt < shedProof
+}
 
 // Sheds reports whether either end has.
 func (l *Link) Sheds() bool { return l.endpoint.Sheds() || l.peerSheds() }
