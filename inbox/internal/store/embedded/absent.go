@@ -13,8 +13,8 @@ import (
 const (
 	// The filter takes at most one part in filterPart of a database's memory.
 	filterPart = 16
-	// A filter has leastWords for the memtables, and a word for every bytesForAWord of tables, which is about two keys.
-	leastWords, bytesForAWord = 32 << 10, 100
+	// A filter has leastWords for the memtables, and a word for every bytesForAWord of tables, which is about one key.
+	leastWords, bytesForAWord = 32 << 10, 50
 	// With uselessBytes of tables for each word, it would pass most keys.
 	uselessBytes = 1500
 	// A read that finds nothing costs about as much as a walk over bytesForAMiss of tables.
