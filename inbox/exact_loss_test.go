@@ -87,7 +87,11 @@ func (r *restorable) downgrade(texts int) {
 		case row.Key[0] == 'G':
 			changes = append(changes, kv.Pair{Key: row.Key})
 		case row.Key[0] == 'c' && texts > 0:
-			changes = append(changes, kv.Pair{Key: row.Key, Value: bytes.Clone(row.Value[:len(row.Value)-2-24*((texts-1)%8+1)-128*min(1, (texts-1)/8)])})
+			inRecord := texts
+			if texts > 8 { // they then have rows of their own
+				inRecord = 0
+			}
+			changes = append(changes, kv.Pair{Key: row.Key, Value: bytes.Clone(row.Value[:len(row.Value)-2-17*inRecord])})
 		}
 	}
 	check(db.Update(r.ctx, func(kv.Tx) (kv.Changes, error) { return kv.Changes{Writes: changes}, nil }))

@@ -3,6 +3,7 @@ package inbox
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,10 +16,20 @@ import (
 	"lanternpost/internal/message"
 )
 
-// The sixth release made this inbox and its backup. Its consumer has one of two messages yet to read, and its source a reply to take.
 func TestAnInboxOfFormat6IsNotHeldByItsUpgradeAndItsBackupIsRestored(t *testing.T) {
 	t.Parallel()
-	made := unzipped(t, "lone-6")
+	testLoneSample(t, "lone-6", 0)
+}
+
+func TestAnInboxOfFormat7AndItsBackupStillRecogniseTheirKeys(t *testing.T) {
+	t.Parallel()
+	testLoneSample(t, "lone-7", 20)
+}
+
+// An earlier release made this inbox and its backup. Its consumer has one of two messages yet to read, and its source a reply to take.
+// Before those, the source may have sent and taken some under keys.
+func testLoneSample(t *testing.T, name string, keys int) {
+	made := unzipped(t, name)
 	var notes struct {
 		Written      time.Time
 		State, Token string
@@ -50,6 +61,12 @@ func TestAnInboxOfFormat6IsNotHeldByItsUpgradeAndItsBackupIsRestored(t *testing.
 		}
 		source := r.resume(must(message.ParseState(notes.State)))
 		check(r.send(source, "later"))
+		for i := range keys {
+			check(must(source.SendKeyed(r.ctx, fmt.Sprint("key ", i), []byte("deleted"))).Wait(r.ctx))
+			if number := must(r.Reply(r.ctx, source.State().ID(), []byte("taken"), fmt.Sprint("key ", i))); number != uint64(i+1) {
+				t.Errorf("a repeat of reply %d has the number %d", i+1, number)
+			}
+		}
 		if got := r.takeAll(source); !slices.Equal(got, []string{"untaken"}) {
 			t.Errorf("the source is given %q", got)
 		}

@@ -24,6 +24,7 @@ type codec struct {
 	data    []byte
 	reading bool
 	damaged bool
+	short   bool // numbers are varints
 }
 
 var writers = sync.Pool{New: func() any { return new(codec) }}
@@ -107,9 +108,23 @@ func (c *codec) flags(fields ...*bool) {
 	}
 }
 
+// spells reports whether a part follows in full. In the short form, one that is not needed does not.
+func (c *codec) spells(needed bool) bool {
+	if c.short {
+		c.flags(&needed)
+	}
+	return needed || !c.short
+}
+
 func numbers[N ~uint64 | ~int64 | ~uint32 | ~int](c *codec, fields ...*N) {
 	for _, field := range fields {
 		switch {
+		case c.short && !c.reading:
+			c.data = binary.AppendUvarint(c.data, uint64(*field))
+		case c.short:
+			number, size := binary.Uvarint(c.data)
+			*field, c.data = N(number), c.data[max(size, 0):]
+			c.damaged = c.damaged || size <= 0 || size > 1 && number>>(7*size-7) == 0 || uint64(*field) != number
 		case !c.reading:
 			c.data = binary.BigEndian.AppendUint64(c.data, uint64(*field))
 		case len(c.data) < 8:

@@ -15,10 +15,12 @@ import (
 
 // formatVersion covers every key in this file and every record. upgrade.go
 // reads versions 1 and 2. Later ones only add to version 3, whose rows stay in place.
+// A replicated store keeps to lastWithLongRecords until every machine reads a later one.
 const (
-	formatVersion  = 7
-	oldestInPlace  = 3
-	firstWithMarks = 6
+	formatVersion       = kv.Format
+	oldestInPlace       = 3
+	firstWithMarks      = 6
+	lastWithLongRecords = 7
 )
 
 // A key is a table's byte and then the fields shown. A database cannot hide keys, and copies

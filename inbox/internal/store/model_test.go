@@ -155,6 +155,7 @@ func TestTheStoreAgreesWithAPlainModel(test *testing.T) {
 func FuzzRecords(f *testing.F) {
 	f.Add(encode(&streamRecord{Expiry: 1}))
 	f.Add(encode(&streamRecord{Marks: streamMarks{Count: 1, Tail: make([]byte, markRandom), Spared: oldMarkAlone}}))
+	f.Add(encode(&streamRecord{Expiry: 300, Replies: trail{Count: 1, Tail: make([]byte, 32)}, Texts: streamTexts{Archived: fullFilter}, short: true}))
 	f.Add(encode(&uploadRecord{Name: []byte("name")}))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if record, err := decode[streamRecord](value); err == nil && len(value) > 0 && len(encode(&record)) != len(value) {

@@ -35,7 +35,13 @@ type streamRecord struct {
 	Answers streamAnswers
 
 	Texts streamTexts // since format 7
+
+	short bool // its form
 }
+
+// A message writes its streams' records four times, so from format 8 they have a short form. That begins with shortRecord,
+// where the long one has a zero. Its numbers are varints, and it leaves out the texts' filter and most zeros.
+const shortRecord = 1
 
 // indexed is an entry as its stream knows it.
 type indexed struct {
@@ -48,15 +54,30 @@ type indexRecord struct{ Time int64 }
 func (r *indexRecord) fields(c *codec) { numbers(c, &r.Time) }
 
 func (r *streamRecord) fields(c *codec) {
+	if c.reading {
+		r.short = len(c.data) > 0 && c.data[0] == shortRecord
+	}
+	if c.short = r.short; r.short {
+		c.byte(new(uint8(shortRecord)))
+		defer func() { c.short = false }()
+	}
 	numbers(c, &r.Expiry)
 	hasKeys, uploading, answered := r.Keys.Count > 0, r.Declared != 0, r.Inherited != r.Replies.Count
 	fenced, marked := len(r.Fences.Latest) > 0, r.Marks.any() || r.Answers != streamAnswers{}
 	c.flags(&r.Late, &r.Banned, &hasKeys, &uploading, &r.Outlined, &answered, &fenced, &marked)
 	numbers(c, &r.Sent.Bytes, &r.Sent.Borrowed, &r.Received.Bytes, &r.Received.Borrowed, &r.Entries)
 	numbers(c, &r.Lost, &r.Kept, &r.Dismissed)
-	c.positions(&r.LastFile)
+	if numbers(c, &r.LastFile.Number); c.spells(r.LastFile.Hash != message.Hash{}) {
+		c.array(r.LastFile.Hash[:])
+		c.damaged = c.damaged || r.short && r.LastFile.Hash == message.Hash{}
+	}
 	r.Messages.fields(c, messageTrail)
-	r.Replies.fields(c, replyTrail)
+	if c.spells(r.Replies.hasSecondHalves()) {
+		r.Replies.fields(c, replyTrail)
+		c.damaged = c.damaged || r.short && !r.Replies.hasSecondHalves()
+	} else {
+		r.Replies.firstHalves(c)
+	}
 	r.Files.fields(c, fileTrail)
 	if hasKeys {
 		r.Keys.fields(c, keyTrail)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -13,6 +14,7 @@ import (
 
 const (
 	// textsInRecord is how many a stream's own record holds. Most streams have no more, so their texts cost no read and no row.
+	// The others have a row for each at once, which keeps their records short.
 	textsInRecord = 8
 	textCost      = 48
 	// filterSize spares nine reads in ten until a stream has had 200 texts, and half of them at 500.
@@ -29,6 +31,9 @@ type streamTexts struct {
 
 // textFilter is a Bloom filter of enciphered IDs, or nil if there are none.
 type textFilter []byte
+
+// fullFilter stands for the one that a short record leaves out. The database has a better one in memory.
+var fullFilter = textFilter(bytes.Repeat([]byte{0xff}, filterSize))
 
 func filterBits(id [16]byte) (bits [3]uint16) {
 	for i := range bits {
@@ -67,7 +72,9 @@ func (r *streamTexts) fields(c *codec) {
 	if c.flags(&r.Listed, &archived, &hasOld); hasOld {
 		numbers(c, &r.Old)
 	}
-	if archived {
+	if archived && c.short && c.reading {
+		r.Archived = fullFilter
+	} else if archived && !c.short {
 		c.slice((*[]byte)(&r.Archived), filterSize)
 	}
 	list(c, &r.Newest, func(text *hadText) {
@@ -93,14 +100,17 @@ func (t *txn) firstNumber(s *stream, id MessageID) uint64 {
 // noteText adds one that the stream lacks.
 func (t *txn) noteText(s *stream, id MessageID, number uint64) {
 	texts := &s.Texts
-	if len(texts.Newest) == textsInRecord {
+	if texts.Newest = append(texts.Newest, hadText{t.names.encipher(id), number}); len(texts.Newest) > textsInRecord || texts.Archived != nil {
 		for _, text := range texts.Newest {
 			t.save(textKey(s, text.id), &numberRecord{text.number})
 		}
-		texts.Archived = texts.Archived.with(texts.Newest)
+		if s.short {
+			texts.Archived = fullFilter
+		} else {
+			texts.Archived = texts.Archived.with(texts.Newest)
+		}
 		texts.Newest = texts.Newest[:0]
 	}
-	texts.Newest = append(texts.Newest, hadText{t.names.encipher(id), number})
 	t.remember(textCost)
 }
 

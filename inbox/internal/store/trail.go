@@ -51,6 +51,26 @@ func (r *trail) fields(c *codec, kind trailKind) {
 	c.slice(&r.Tail, int(r.Count-r.paged())*kind.size)
 }
 
+// hasSecondHalves reports whether a trail of replies has any digest in its tail, as only those from before format 4 do.
+func (r *trail) hasSecondHalves() bool {
+	for item := range slices.Chunk(r.Tail, replyTrail.size) {
+		if [16]byte(item[16:]) != [16]byte{} {
+			return true
+		}
+	}
+	return false
+}
+
+// firstHalves is fields, for a trail of replies that has none.
+func (r *trail) firstHalves(c *codec) {
+	if numbers(c, &r.Count); c.reading {
+		r.Tail = make([]byte, int(r.Count-r.paged())*replyTrail.size)
+	}
+	for item := range slices.Chunk(r.Tail, replyTrail.size) {
+		c.array(item[:16])
+	}
+}
+
 // paged returns how many items come before the tail.
 func (r *trail) paged() uint64 { return (max(r.Count, 1) - 1) / trailPage * trailPage }
 

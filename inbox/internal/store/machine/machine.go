@@ -24,7 +24,7 @@ func Start(c replica.Config) (*replica.Host, route.Replicas, error) {
 	if err != nil {
 		return nil, route.Replicas{}, err
 	}
-	own := route.Replicas{Groups: make([]route.Group, len(c.Chart.First)), Held: host.Held, Router: router, Close: host.Close, BootDir: c.TokenDir}
+	own := route.Replicas{Groups: make([]route.Group, len(c.Chart.First)), Held: host.Held, Format: host.Format, Router: router, Close: host.Close, BootDir: c.TokenDir}
 	own.Send = func(to int, class route.Class, frame []byte) {
 		host.Send(to, mesh.Channel{Number: replica.FreeChannels + uint16(class), Bulk: class == route.Files}, frame)
 	}

@@ -16,6 +16,7 @@ import (
 	"lanternpost/inbox/internal/store/replica/core"
 	"lanternpost/inbox/internal/store/replica/mesh"
 	"lanternpost/inbox/internal/store/replica/raftlog"
+	"lanternpost/internal/base/kv"
 )
 
 // Each machine tells each other one all that it knows of the map, the rosters and the settings as they meet, and after that whatever it learns.
@@ -34,6 +35,7 @@ type knowledge struct {
 	settings  map[int]mesh.Settings // by machine
 	disputes  map[int]mesh.Settings // by machine, the largest that it last said of those in this one's reach
 	agreement Agreement
+	formats   [mesh.MaxMachines]uint8 // by each machine's own word
 }
 
 func (k *knowledge) roster(group int) core.Roster {
@@ -60,6 +62,7 @@ type gossip struct {
 	Syncs   []uint64            `json:",omitzero"`
 
 	Settings map[int]mesh.Settings `json:",omitzero"`
+	Format   uint8                 `json:",omitzero"` // the seventh release tells none
 }
 
 // Changed returns a channel that is closed when the map, a roster or a setting changes.
@@ -71,6 +74,17 @@ func (h *Host) Place(machine int) string {
 		return *place
 	}
 	return ""
+}
+
+// Format returns the latest of the store's formats that every machine in the map has said it reads, or 0.
+func (h *Host) Format() uint8 {
+	k, format := h.known.Load(), uint8(kv.Format)
+	for number, machine := range k.Machines {
+		if number != h.config.Self && machine.State != plan.Removed {
+			format = min(format, k.formats[number])
+		}
+	}
+	return format
 }
 
 // Take keeps a chart if it is later than this machine's, and passes it on.
@@ -97,7 +111,9 @@ func (h *Host) learn(chart *Chart, news gossip) (belongs bool) {
 				next.notices[group] = told
 			}
 		}
-		h.takeHearsay(next, news)
+		if h.takeHearsay(next, news); news.From != fromFirstShard {
+			next.formats[news.From] = news.Format
+		}
 	})
 	return belongs
 }
@@ -108,9 +124,10 @@ func (h *Host) revise(change func(next *knowledge)) {
 	defer h.learning.Unlock()
 	last := h.known.Load()
 	next := &knowledge{Chart: last.Chart, notices: maps.Clone(last.notices), settings: maps.Clone(last.settings), changed: make(chan struct{})}
-	next.disputes = maps.Clone(last.disputes)
+	next.disputes, next.formats = maps.Clone(last.disputes), last.formats
 	change(next)
-	if next.Version == last.Version && maps.Equal(next.notices, last.notices) && maps.Equal(next.settings, last.settings) && maps.Equal(next.disputes, last.disputes) {
+	if next.Version == last.Version && maps.Equal(next.notices, last.notices) && maps.Equal(next.settings, last.settings) && maps.Equal(next.disputes, last.disputes) &&
+		next.formats == last.formats {
 		return
 	}
 	next.agree(h.config.Settings)
@@ -132,7 +149,7 @@ func (h *Host) announce(c Chart) {
 
 // gossipSince returns what is known now and was not in earlier notices.
 func (h *Host) gossipSince(k *knowledge, earlier map[int]core.Notice) []byte {
-	told := gossip{From: h.config.Self, Place: h.config.Place, Notices: maps.Clone(k.notices), Settings: k.agreement.Told}
+	told := gossip{From: h.config.Self, Place: h.config.Place, Notices: maps.Clone(k.notices), Settings: k.agreement.Told, Format: kv.Format}
 	maps.DeleteFunc(told.Notices, func(group int, notice core.Notice) bool { return notice == earlier[group] })
 	if !k.IsFirst() {
 		told.Chart = k.Encode()
