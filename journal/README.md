@@ -134,6 +134,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [A store goes on beside a damaged table](damaged-tables.md)
 - [Replicating the store](replication.md)
 - [What replicas cost](cheap-replicas.md)
+- [Rewriting hashes](rewriting-hashes.md): why a message cost more as the store grew
 - [Where a forwarded message's time goes](time-of-a-message.md)
 - [When replicas batch, and whom their news wakes](the-beat.md)
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)

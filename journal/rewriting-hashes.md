@@ -1,0 +1,53 @@
+# Rewriting hashes: why a message cost more as the store grew
+
+## The problem
+
+At 2,500 messages a second in each shard, compaction took 18 µs a message in a new store of 67f89e29, and 221 after two minutes. Of the rewritten bytes, 88% were the hashes that recognise retries.
+A forwarded message leaves about 130 bytes of those, in two and a half rows whose keys are random or spread over the streams. So every merge into Pebble's last level rewrites all of them.
+An overloaded lone inbox fell from 80,000 to 38,000 messages a second within a minute.
+
+We set out to build a layout in which an erasing does not rewrite the hashes. **It would gain little, and would date deleted messages, so the layout is unchanged.** The growth had other causes.
+
+## What must be rewritten
+
+A row that an erasing leaves alone lies in a file of its own time. Its key names its stream, or is listed in that stream's trail. So the file says when the stream sent or got a message, long after that was deleted.
+A file of recent hashes hides this only if it always covers a long time, and then it is as large as what it was to spare. Writing in place dates nothing, but ten seconds of random keys touch nearly every page of a shard of this size.
+
+An erasing is followed by a rest of twenty times its length. So its cost stops growing once it takes half a second, and what grows from there is the time until deleted text leaves the files.
+
+## The layouts
+
+`BenchmarkAgeing` in `embedded` makes one replica's reads and writes for ten minutes of 2,500 messages a second, among 500 streams of uneven activity, without waiting. It erases after 35 µs for each message that the store has had.
+These ran side by side once, on a shared AMD EPYC guest. The commit "Prototype: leave the hashes out of an erasing" has the variants. Each has the filter and the resting flushes described below.
+
+| Layout | µs a message on one replica | Of those, compaction | First minute | Minutes 7 to 10 | Deleted messages are dated |
+| --- | --- | --- | --- | --- | --- |
+| As in 67f89e29 | 42.6 | 16.6 | 32 | 46 | Until the next erasing |
+| **The same, with a cheaper last level** | 36.1 | 11.9 | 27 | 38 | The same |
+| Texts erased every 10 s, and hashes on the old schedule | 38.6 | 12.5 | 27 | 42 | The same |
+| Hashes left to Pebble's own compactions | 31.9 | 6.6 | 23 | 36 | For good |
+
+So the promise costs 4 µs on each replica, and giving it up does not even make the cost flat. The third row would erase a large store's texts sooner, for 2.5 µs. It needs a second schedule on each replica, which a stop and a crash must honour, so we left it.
+
+## What each change gains
+
+| Change | Gain | Cost |
+| --- | --- | --- |
+| Shards erase in turn. | At 10,000 a second, receipts' p99 was 118 to 119 ms in three runs, against 129 to 153. | None found |
+| A replica lets 12 flushes wait for its next erasing. Pebble had rewritten everything after every second one. | A growing shard took 292 to 307 µs a message, against 325 to 351. | A read that finds an old row looks in more tables. |
+| A replicated shard's commit takes 1 MiB of chat, and not its machine's share of that. | One shard at 7,000 a second had a p99 of 131 to 152 ms, against 624 to 1,080. That prototype also took more deletions, which [lines](lines.md) now do. | None found |
+| A Bloom filter in memory answers for keys and texts that are new. Pebble uses no filter in its last level, and searches each level above. | Pebble's reads took 4 µs a message in the first minute and 16 in the last three, against 12 and 33. | Up to a 16th of the store's memory, and a walk over the hashes whenever the reads that it misses have cost as much |
+| Held rows have a flat index, and are sorted by their first bytes. | 9.5 µs against 18.3 | None found |
+| The last level has blocks of 8 KiB, and neither compression nor filters. A replica makes no compactions for reads or deletions. | 6.5 µs on each replica, as above | The tables are 22% larger, and more with texts that compress. A damaged block takes twice as many rows. |
+| A replica holds its writes while it erases. | One flush fewer for each step. We did not time it alone. | None found |
+| A backlog has its own part of the cache, and does not put off the filter. | An overloaded lone inbox's reads took 5.3 µs a message, against 11.8. | A 16th of the store's memory |
+
+The first three rows are from prototypes on 67f89e29, with eight cores. The reads and the held rows are from `perf`, in ten minutes of three processes with two shards at 5,000 a second, once for each build.
+
+## What failed, and wrong guesses
+
+- **We took the erasings for the growing cost.** They are bounded by their rest. Pebble's own compactions and the reads that find nothing were not.
+- **A level between the first and the last** (`LBaseMaxBytes` of 24 MB) wrote up to a quarter more in ten minutes, since each erasing then merges twice.
+- **Blocks of rows in place of columns** made compaction 22% cheaper. That older format has no checksum on a table's footer, and blanking a damaged table cannot read it.
+- **Blocks of 16 KiB** gained 1% more. **A memtable of 6 MB** took more in flushes than it saved in insertions.
+- **A part of the cache for replies alone** spared no read. Under overload, sources take their replies seconds late.
