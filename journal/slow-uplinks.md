@@ -59,6 +59,9 @@ Each row has 300 seeds that the rules were not tuned to, with a write every 20 m
 So one run in 21 still misses the promise, where it was two in nine. Lateness that grows slowly shows late, and one link may fail a second after the other.
 Three tries failed. Ending L2 at any quick answer let flaps renew the lease. Beginning it against a silent peer left out machines that only stall. A lower limit between two followers swung with each report.
 
+On real processes, `bench/blackbox/failover.sh` passed with five seeds on two cores. A write to every shard took up to 2.0 to 2.2 s after a kill or a pause, and 2.2 to 2.6 s after a zone's loss. Each confirmed message was read.
+With more load, which filled those cores, such writes took up to 15 s. A zone's loss 14 s after a slow line took 6.4 s, since leases were still long.
+
 ## Options, and what failed
 
 | Option | Result |
