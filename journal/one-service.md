@@ -162,4 +162,20 @@ In 565 of 599 samples of a leader with a long line, a turn took between 0.25 and
 
 ## Run G
 
-The question was written before its cluster. Do those changes end the long waits, and the late half after a zone's loss? Four more machines in each zone are started, and those that score lowest in `bench/machine-speed.py` are given nothing.
+The question was written before its cluster. Do those changes end the long waits, and the late half after a zone's loss? Four more machines in each zone are started, and those that lose the most time under `bench/machine-speed.py` are given nothing.
+
+**They did not end either.** This single run of 1e1ddb54 cost 80 core-hours, and its check passed. The choice did not last: two chosen machines lost half of their time from second 40 on, and a third from second 180.
+
+| Run G, in each 10 s | First 80 s | Growing, 50 s | Next 90 s | From the zone's loss, 80 s |
+| --- | --- | --- | --- | --- |
+| Receipts' median, ms, as the mean of the users' machines | 27 to 34 | 46 to 266 | 28 to 81 | 47 to 316 |
+| Receipts that took 250 ms or more, % | 3 to 9 | 10 to 36 | 4 to 23 | 8 to 54 |
+| The longest wait, s | 1 to 34 | 13 to 30 | 2 to 35 | 14 to 69 |
+| Cores that the inbox used | 63 to 68 | 84 to 96 | 75 to 88 | 74 to 127 |
+| Cores that the hosts took | 8 to 15 | 15 to 19 | 19 to 26 | 18 to 24 |
+
+The lines' log showed [a limit on the calls that one machine passes on](bugs/sources-stay-on-a-starved-machine.md), which shrank with the number of machines.
+
+## Run H
+
+The question was written before its cluster. Does that limit's change end the long waits? No fewer machines can say, since the limit came from their number. The machines are run E's.

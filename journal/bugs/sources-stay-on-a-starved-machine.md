@@ -21,6 +21,12 @@ A machine that has lost all its replicas for its slowness stays slow for as long
 
 A process with over a quarter of a shard's streams now takes a quarter of that room in each round. A process also counts as slow for 20 s once a line of its own has been a second late for two rounds, while the leader's has not.
 
-**Cost.** A source that is moved sends its unsaved messages again. The others have more connections for ten minutes, even if the slow machine has recovered. The leader's peers together may give a shard twice the fixed flight, where they gave it once.
+**Run G had all five, and still had such waits, also on machines that kept their CPU.** A process that had just lost a lead had 1.5 MB under way and saved 0.2 MB a second, while the new leader's own sources waited 0.3 s.
 
-**Tests.** `TestStreamsSoonFollowALeadAmongManyProcesses`, `TestAProcessIsSlowOnlyIfItsLinesAreLaterThanTheirLeaders`, `TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave`, `TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine` and `TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags`.
+6. A shard takes 8,192 small calls from other machines, and the router divided those evenly. Among 42 machines that is 195 each, which at 0.3 s is the rate that we saw. This was probably the main cause all along, and our runs of five and eight processes had shares of 1,000 or more.
+
+A machine's share is now never under 2,048. We had blamed starved machines because only they give up leads.
+
+**Cost.** A leader can have 2,048 calls waiting from each machine, where lines do not bound them first. A source that is moved sends its unsaved messages again. The others have more connections for ten minutes, even if the slow machine has recovered. The leader's peers together may give a shard twice the fixed flight, where they gave it once.
+
+**Tests.** `TestOneOfManyMachinesMayHaveAShardsLoadUnderWay`, `TestStreamsSoonFollowALeadAmongManyProcesses`, `TestAProcessIsSlowOnlyIfItsLinesAreLaterThanTheirLeaders`, `TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave`, `TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine` and `TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags`.

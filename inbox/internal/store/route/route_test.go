@@ -81,7 +81,7 @@ func (n *network) start(from int) {
 	n.routers[from].Load().Start(func(to int, class Class, frame []byte) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if n.frames.Add(1); n.loses == nil || !n.loses(from, to, class) {
+		if n.frames.Add(1); to < len(wires) && (n.loses == nil || !n.loses(from, to, class)) {
 			wires[to][class] <- flight{time.Now().Add(time.Millisecond), frame}
 		}
 	}, func(_ int, news []byte) {
@@ -363,6 +363,36 @@ func TestALateShardIsSparedTheCallsOfThoseWhoHaveLeft(t *testing.T) {
 		close(late)
 		if _, err := n.call(n.t.Context(), 0, small, nil); err != nil || served.Load() != share+1 {
 			t.Errorf("got %v, and the shard served %d calls", err, served.Load())
+		}
+	})
+}
+
+func TestOneOfManyMachinesMayHaveAShardsLoadUnderWay(t *testing.T) {
+	const callsASecond = 2000
+	inNetwork(t, func(n *network) {
+		machines := make([]int, 50)
+		for i := range machines {
+			machines[i] = i
+		}
+		n.routers[0].Load().List(machines)
+		late := make(chan struct{})
+		n.serve(1, 1, func(*Call) []byte {
+			<-late
+			return nil
+		})
+		time.Sleep(tick)
+		session := n.routers[0].Load().Lead(0).session
+		var callers sync.WaitGroup
+		for range callsASecond {
+			callers.Go(func() { _, _ = n.call(n.t.Context(), 0, Shape{Firm: true}, nil) })
+		}
+		time.Sleep(time.Second)
+		session.mu.Lock()
+		begun := len(session.awaited)
+		session.mu.Unlock()
+		close(late)
+		if callers.Wait(); begun != callsASecond {
+			t.Errorf("only %d calls were under way", begun)
 		}
 	})
 }
