@@ -195,8 +195,10 @@ func (g *Group) do(job core.Job) {
 }
 
 func (g *Group) tickLog() {
-	if g.folder != nil && g.replica.Halted() == nil {
-		g.folder.log.Tick()
+	if f := g.folder; f != nil && f.log.HasUntold() {
+		g.replica.AwaitDisk(f.log.Tick)
+	} else if f != nil {
+		f.log.Tick()
 	}
 }
 

@@ -114,6 +114,15 @@ func (e *Ear) Overhear(sender Machine, encoded []byte) {
 	}
 }
 
+// AwaitDisk runs a write of the World's own, during which the replica's Ear hears for it.
+func (r *Replica) AwaitDisk(write func()) {
+	defer r.haltOnPanic()
+	if r.Flush(); r.halted == nil {
+		r.whileListening(write)
+		r.Flush()
+	}
+}
+
 // whileListening lets the ear hear during a wait.
 func (r *Replica) whileListening(wait func()) {
 	e, l := r.ear, r.listener()
