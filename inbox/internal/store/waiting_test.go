@@ -86,8 +86,9 @@ func TestNewsWakesTheMachinesThatWaitForItAndReachesTheRestSoon(t *testing.T) {
 			}
 		}
 		entrance.pending(s, 9)
+		reader.pending(s, 9)
 		leader.post(Draft{Stream: s.id})
-		if settle(); replies[1].Load() != 4 {
+		if settle(); replies[1].Load() != 4 || replies[2].Load() != 4 {
 			t.Error("a machine that has asked for replies was not woken")
 		}
 		testkit.Must(0, leader.Ban(t.Context(), s.id, true))
