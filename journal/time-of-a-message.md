@@ -22,3 +22,41 @@ These are three runs of 11 s at 222aeaa7, whose inbox is that of 67f89e29 but fo
 | The tail | The backlog grew throughout. In the second half of a run, when all shards erased at once, writing and compacting the state took 39 to 45% of the CPU. |
 
 So the cores were idle because of how work was handed on. A commit woke a goroutine for each of its messages and each of their recipients, and all of those took the same locks within a millisecond. When the system took the core from one that held a lock, the others slept.
+
+## What changed at the front
+
+The inbox's *front* is its sources' connections and its API. [The beat](the-beat.md) and the store changed in the same hours, so each row gives the part of the profile that its change touches. Figures are µs of the three replicas' CPU for a message.
+The first four rows are single profiles at 30,000 or 35,000 a second on 20 shared cores, where one build varies by a tenth.
+
+| Change | What it gains | What it costs |
+| --- | --- | --- |
+| **Errands.** Chat enters its lane with a callback, and one goroutine ends all of a commit's. A reader saves what it has at hand just before it waits. | With the next row, the savers and senders fell from 50 to 17, apart from their writes. | An errand can outlast its session, so hellos, which no line bounds, still have a goroutine. |
+| **Fresh replies.** A connection that waits takes its replies from the commit that made them. | There is one operation fewer, and the recipient's median fell from 210 to 163 ms. | The lane spends 3 to 6 on it. A source at another machine still makes a call. |
+| **Two seconds of garbage,** up to four times the live heap, on large pages | The collector fell from 35 to 14. | A busy process holds more memory, within its `memory`. See below. |
+| **The courier.** A few goroutines write a commit's many answers, and a reply shares a receipt's write. | Handing on fell from 17 to 8. On 32 cores the total did not change by more than the noise. | An answer in a crowd waits 1 ms, and 10 more behind a source that does not read. |
+| **Fitted threads.** A replica has twice as many as it keeps busy, and at least eight. | On 32 cores at 60,000 a second, a message took 261 and 265, against 340 and 297. The scheduler fell from about 20 to 10. | After a calm, a surge has eight threads for up to 200 ms, and they then double. Smaller machines see no change. |
+| **Several pieces from one read.** A busy recipient had got 64 KiB from each commit. | Its backlog had set the recipients' p99, which was 1.2 to 2.2 s at 60,000 a second. In one later run it was 950 ms at 75,000. | A source that stalls holds up to 2 MB of a pool for 50 ms. |
+| **The load.** Each user has a context, the meters are divided, and a stream wakes its receiver only for a reply. | The users fell from 137 to 85 on the 20 cores, partly by the higher rate. A third of their waits for locks had been for the meters. | |
+
+The first three, with the store's first changes, were timed beside 222aeaa7 in the three pairs above. They carried 54,700, 56,700 and 55,300 of 60,000, at 301, 299 and 298 µs.
+
+**A lone inbox** has errands, fresh replies, the garbage and the longer pages. These are three alternating runs of `bench/inbox/forwarding.sh --count 2000` on 32 cores, with the store's changes too.
+
+| | 67f89e29 | 1e1ddb54 |
+| --- | --- | --- |
+| At 200 a second: medians to the receipt and the recipient, ms | 2, and 4 to 5 | 2, and 4 |
+| At 10,000: µs a message | 273, 266, 282 | 234, 248, 238 |
+| The most memory there, MB | 383, 382, 382 | 506, 502, 514 |
+| Offered 50,000: carried, in thousands | 18.6, 18.3, 17.7 | 25.1, 24.3, 24.4 |
+| Receipts' p99 there, s | 3.0, 3.3, 3.6 | 4.5, 3.9, 3.9 |
+| The most memory there, MB | 716, 739, 739 | 1,101, 1,182, 1,230 |
+
+## Options that were not taken
+
+- **Reading new replies from the leader's state without a turn.** A prototype did so for 50 ms after a notice. But nothing confirms that the machine still leads, and the read contends with the commits. A read from the commit itself needs no such argument.
+- **Writes that never block, made by the goroutine that ends the errands.** TLS takes its writer's lock to answer a key update, so a source that does not read could stop a whole shard's receipts.
+- **Dividing `Inbox.mu`.** It became a lock that readers share, and that was enough.
+- **Writing the API's JSON by hand.** All of JSON is 7 µs at the replicas.
+- **A lighter client for the load.** It would be a second implementation of the protocol, and would check less.
+
+We had expected large pages to matter most, since a miss of the cache is so dear in a guest. They came together with the garbage, and only the collector's part of the profile moved.
