@@ -17,8 +17,6 @@ const (
 	settleRounds = 2
 	// A process that has over one part in crowdPart of a shard's streams, as its last leader does, may fill as much of their home's room in a round.
 	crowdPart = 4
-	// A process counts as slow for outrunRounds once a line of its own has been late for two rounds, while that of the shard's leader has not.
-	outrunRounds = 10
 	// mostVisits bounds the sessions that a round looks at for streams that are not at home.
 	mostVisits = 4 * mostGifts
 	// A stream that comes back from its home is not sent again for sentMemory, or until mostSent others have been.
@@ -80,25 +78,6 @@ func (d *departures) findHomes(own presence, crowded uint64, others []*peer, all
 			}
 		}
 	}
-}
-
-// noteLateness finds out whether the sources of this process wait for it, and not for their shards. Only keepInTouch may call it.
-func (p *peers) noteLateness(own presence) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	var prompt uint64
-	for _, other := range p.others {
-		if time.Since(other.heardAt) <= overdue {
-			prompt |= other.leads & other.led &^ other.late
-		}
-	}
-	behind := own.late & prompt &^ own.leads
-	if behind&p.behind != 0 {
-		p.outrunFor.Store(outrunRounds)
-	} else if p.outrunFor.Load() > 0 {
-		p.outrunFor.Add(-1)
-	}
-	p.behind = behind
 }
 
 // destination returns where a stream is to go now, or "".

@@ -112,26 +112,3 @@ func TestStreamsSoonFollowALeadAmongManyProcesses(t *testing.T) {
 		}
 	})
 }
-
-func TestAProcessIsSlowOnlyIfItsLinesAreLaterThanTheirLeaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		in := &Inbox{peers: newPeers("p0:1", 2)}
-		play := func(rounds int, ownLate, leadersLate uint64, want bool) {
-			t.Helper()
-			for range rounds {
-				in.onAnnounce(0, presence{name: "leader", place: "p1:1", room: 1, leads: 1, lateShards: lateShards{late: leadersLate}}.String())
-				time.Sleep(round)
-				in.peers.noteLateness(presence{leads: 2, lateShards: lateShards{late: ownLate}})
-			}
-			if slow := in.peers.outrunFor.Load() > 0; slow != want {
-				t.Fatalf("slow is %v", slow)
-			}
-		}
-		play(5, 3, 1, false) // all are overloaded
-		play(5, 2, 0, false) // its own shard is
-		play(1, 1, 0, false)
-		play(1, 1, 0, true)
-		play(outrunRounds-1, 0, 0, true)
-		play(1, 0, 0, false)
-	})
-}

@@ -46,13 +46,11 @@ type peers struct {
 	echoedAt    []atomic.Pointer[time.Time] // when its own announcement last came back from each database
 	edition     atomic.Uint32               // changes with the set of others
 	rounds      atomic.Uint32
-	outrunFor   atomic.Int32 // the rounds for which it still counts as slow
 	zones       atomic.Pointer[map[string]string]
 	news        chan struct{} // asks for an announcement before the next round
 
 	mu     sync.Mutex
 	others map[string]*peer // by name; only those that take streams at a place of their own
-	behind uint64           // the shards that were late here in the last round, and not at their leaders
 }
 
 type peer struct {
@@ -249,7 +247,7 @@ func (in *Inbox) presence() presence {
 }
 
 func (in *Inbox) isSlow() bool {
-	return in.replicas != nil && (in.replicas.Slow() || in.replicas.Relieved() || in.peers.outrunFor.Load() > 0)
+	return in.replicas != nil && (in.replicas.Slow() || in.replicas.Relieved())
 }
 
 func (in *Inbox) announce() {
@@ -278,7 +276,6 @@ func (in *Inbox) keepInTouch() {
 			})
 		}
 		own := in.presence()
-		in.peers.noteLateness(own)
 		if in.transit.lines.noteLeads(own.leads, in.peers.count(), own.load+in.peers.othersLoad()); own.room > 0 {
 			leaving := in.peers.plan(own, in.transit.lines.crowded(own.leads), in.quietPlaces()...)
 			leaving.urgent = in.isSlow()

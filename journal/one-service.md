@@ -109,7 +109,7 @@ An empty machine cannot tell whether it has recovered, so it gets copies again a
 
 With five processes and ten shards at 800 messages a second, one was stopped for half of the time. It lost its leads after 2 s, and its six copies after 32 s. Receipts of 250 ms or more fell from 9–12% to none, and all messages arrived. That is a single run.
 
-**An inbox without a spare place still waits out each stall.** And as in any move, a shard waits for an operator if it loses a zone in the moment in which it does without the leaver.
+**An inbox without a spare place still waits out each stall.**
 
 ## What we do not know
 
@@ -179,3 +179,10 @@ The lines' log showed [a limit on the calls that one machine passes on](bugs/sou
 ## Run H
 
 The question was written before its cluster. Does that limit's change end the long waits? No fewer machines can say, since the limit came from their number. The machines are run E's.
+
+**It was the worst of these runs, by a fault of our own.** It cost 73 core-hours, and its check passed. Before the zone's loss, 17 to 96% of receipts took 250 ms or more, and the longest 103 s.
+Its hosts took 38 to 58 cores, as run F's had. The log showed that [a new rule had spread from machine to machine](bugs/sources-stay-on-a-starved-machine.md), until all counted as slow.
+
+## Run I
+
+The question was written before its cluster. It is run H's, with that rule taken out.

@@ -19,7 +19,10 @@ A machine that has lost all its replicas for its slowness stays slow for as long
 4. Streams followed a lead by about 12 a second, since each process took a hundredth of the new leader's room in case all 50 had streams for it. One kept 4,000 for two minutes, and its line was 1 to 4 s late where the leader's was 50 ms.
 5. A machine's peers judge only its replicas, so one that was too slow for its sources did not count as slow.
 
-A process with over a quarter of a shard's streams now takes a quarter of that room in each round. A process also counts as slow for 20 s once a line of its own has been a second late for two rounds, while the leader's has not.
+A process with over a quarter of a shard's streams now takes a quarter of that room in each round. The fifth stays.
+
+**Our fix for the fifth made things worse, and is gone.** A process counted as slow for 20 s once a line of its own had been a second late for two rounds, while the leader's had not (779aa432).
+But the streams that it gave away made their new machines' lines late in turn. In run H all 51 came to count as slow, so none took streams home, and the share of streams at their leaders fell from 85% to 2%. Run G had shown the same for 40 s, which we missed.
 
 **Run G had all five, and still had such waits, also on machines that kept their CPU.** A process that had just lost a lead had 1.5 MB under way and saved 0.2 MB a second, while the new leader's own sources waited 0.3 s.
 
@@ -29,4 +32,4 @@ A machine's share is now never under 2,048. We had blamed starved machines becau
 
 **Cost.** A leader can have 2,048 calls waiting from each machine, where lines do not bound them first. A source that is moved sends its unsaved messages again. The others have more connections for ten minutes, even if the slow machine has recovered. The leader's peers together may give a shard twice the fixed flight, where they gave it once.
 
-**Tests.** `TestOneOfManyMachinesMayHaveAShardsLoadUnderWay`, `TestStreamsSoonFollowALeadAmongManyProcesses`, `TestAProcessIsSlowOnlyIfItsLinesAreLaterThanTheirLeaders`, `TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave`, `TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine` and `TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags`.
+**Tests.** `TestOneOfManyMachinesMayHaveAShardsLoadUnderWay`, `TestStreamsSoonFollowALeadAmongManyProcesses`, `TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave`, `TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine` and `TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags`.
