@@ -135,6 +135,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [Replicating the store](replication.md)
 - [What replicas cost](cheap-replicas.md)
 - [Rewriting hashes](rewriting-hashes.md): why a message cost more as the store grew
+- [Short records](short-records.md): fewer bytes for each message
 - [Where a forwarded message's time goes](time-of-a-message.md)
 - [When replicas batch, and whom their news wakes](the-beat.md)
 - [Gaps and pairs: replicas that go back with their memory](gaps-and-pairs.md)

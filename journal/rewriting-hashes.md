@@ -6,7 +6,7 @@ At 2,500 messages a second in each shard, compaction took 18 µs a message in a 
 A forwarded message leaves about 130 bytes of those, in two and a half rows whose keys are random or spread over the streams. So every merge into Pebble's last level rewrites all of them.
 An overloaded lone inbox fell from 80,000 to 38,000 messages a second within a minute.
 
-We set out to build a layout in which an erasing does not rewrite the hashes. **It would gain little, and would date deleted messages, so the layout is unchanged.** The growth had other causes.
+We set out to build a layout in which an erasing does not rewrite the hashes. **It would gain little, and would date deleted messages, so they are still rewritten.** The growth had other causes.
 
 ## What must be rewritten
 
@@ -18,12 +18,12 @@ An erasing is followed by a rest of twenty times its length. So its cost stops g
 ## The layouts
 
 `BenchmarkAgeing` in `embedded` makes one replica's reads and writes for ten minutes of 2,500 messages a second, among 500 streams of uneven activity, without waiting. It erases after 35 µs for each message that the store has had.
-These ran side by side once, on a shared AMD EPYC guest. The commit "Prototype: leave the hashes out of an erasing" has the variants. Each has the filter and the resting flushes described below.
+These ran side by side once, on a shared AMD EPYC guest. The commit "Prototype: leave the hashes out of an erasing" has the variants. Each has the filter and the resting flushes described below. The last three have blocks of 16 KiB without compression, and no compactions for reads or deletions.
 
 | Layout | µs a message on one replica | Of those, compaction | First minute | Minutes 7 to 10 | Deleted messages are dated |
 | --- | --- | --- | --- | --- | --- |
 | As in 67f89e29 | 42.6 | 16.6 | 32 | 46 | Until the next erasing |
-| **The same, with a cheaper last level** | 36.1 | 11.9 | 27 | 38 | The same |
+| The same, with a last level that is cheaper to rewrite | 36.1 | 11.9 | 27 | 38 | The same |
 | Texts erased every 10 s, and hashes on the old schedule | 38.6 | 12.5 | 27 | 42 | The same |
 | Hashes left to Pebble's own compactions | 31.9 | 6.6 | 23 | 36 | For good |
 
@@ -38,16 +38,25 @@ So the promise costs 4 µs on each replica, and giving it up does not even make 
 | A replicated shard's commit takes 1 MiB of chat, and not its machine's share of that. | One shard at 7,000 a second had a p99 of 131 to 152 ms, against 624 to 1,080. That prototype also took more deletions, which [lines](lines.md) now do. | None found |
 | A Bloom filter in memory answers for keys and texts that are new. Pebble uses no filter in its last level, and searches each level above. | Pebble's reads took 4 µs a message in the first minute and 16 in the last three, against 12 and 33. | Up to a 16th of the store's memory, and a walk over the hashes whenever the reads that it misses have cost as much |
 | Held rows have a flat index, and are sorted by their first bytes. | 9.5 µs against 18.3 | None found |
-| The last level has blocks of 8 KiB, and neither compression nor filters. A replica makes no compactions for reads or deletions. | 6.5 µs on each replica, as above | The tables are 22% larger, and more with texts that compress. A damaged block takes twice as many rows. |
+| The last level has no filters. A replica has blocks of 8 KiB, and makes no compactions for reads or deletions. | The last saved 4 µs on each replica in the first minute. The others saved about 2 throughout, with blocks of 16 KiB. | A damaged block takes twice as many of a replica's rows. |
 | A replica holds its writes while it erases. | One flush fewer for each step. We did not time it alone. | None found |
 | A backlog has its own part of the cache, and does not put off the filter. | An overloaded lone inbox's reads took 5.3 µs a message, against 11.8. | A 16th of the store's memory |
+| A lone store makes two compactions at once while 2 GB are free. | Its first erasing under overload took 4 and 7 s in two runs. It had taken 25 s in one, and not ended after 50 in another. | Up to one more core |
 
 The first three rows are from prototypes on 67f89e29, with eight cores. The reads and the held rows are from `perf`, in ten minutes of three processes with two shards at 5,000 a second, once for each build.
 
 ## What failed, and wrong guesses
 
 - **We took the erasings for the growing cost.** They are bounded by their rest. Pebble's own compactions and the reads that find nothing were not.
-- **A level between the first and the last** (`LBaseMaxBytes` of 24 MB) wrote up to a quarter more in ten minutes, since each erasing then merges twice.
+- **A level between the first and the last** (`LBaseMaxBytes` of 24 MB) wrote up to a quarter more in ten minutes, since each erasing then merges twice. Over 40 minutes, 32 and 48 MB gained nothing either.
 - **Blocks of rows in place of columns** made compaction 22% cheaper. That older format has no checksum on a table's footer, and blanking a damaged table cannot read it.
-- **Blocks of 16 KiB** gained 1% more. **A memtable of 6 MB** took more in flushes than it saved in insertions.
+- **No compression in the last level** saved 2.5 µs on each replica, and we first kept it. But it wrote a quarter more to the tables, and the disk is a busy service's first limit.
+- **Larger blocks in a lone store,** with short records, let one damaged block take 80 streams, and a test of damage failed. A lone store cannot be refilled, so it keeps 4 KiB.
+- **A memtable of 6 MB** took more in flushes than it saved in insertions.
 - **A part of the cache for replies alone** spared no read. Under overload, sources take their replies seconds late.
+
+## What is left
+
+- **Forgetting a key takes a read.** Once a stream has had 4,096 keyed replies, each new one reads the oldest key's row for its serial, which takes about 20 µs on the leader. Over 40 minutes of the benchmark, the bytes of tables stayed at 1,200 to 2,300 a message, but the CPU rose from 34 to about 70 µs until nearly every stream had come so far. A mark in the trail for keys whose serials ascend would spare seven reads in eight.
+- **A large store erases late,** after twenty times as long as rewriting it takes.
+- The filter is given up beyond about 2 GB of hashes in a shard.
