@@ -24,11 +24,14 @@ const (
 	claimLife = 5 * time.Minute
 	// claimRenewal leaves the rest of claimLife for slow calls and wrong clocks.
 	claimRenewal = time.Minute
-	// releasePatience is how long an interrupted deletion still tries to withdraw its claim.
+	// releasePatience is how long an interrupted deletion still tries to withdraw its claim, or a Take to retract itself.
 	releasePatience = 5 * time.Second
 )
 
-var errTipsGone = fmt.Errorf("some of this source's tips have just been deleted, so look again%.0w", ErrOvertaken)
+var (
+	errTipsGone = fmt.Errorf("some of this source's tips have just been deleted, so look again%.0w", ErrOvertaken)
+	errStopped  = fmt.Errorf("a colleague may have taken this source since its deletion began, so the rest of it stays%.0w", ErrChanged)
+)
 
 // Claim tells colleagues that some sources are being deleted. It is safe for concurrent use.
 type Claim struct {
@@ -36,37 +39,67 @@ type Claim struct {
 	streams []inbox.StreamID
 
 	mu    sync.Mutex
-	made  time.Time
+	made  time.Time // zero for as long as the notes have no room for it
 	notes []Note
 }
 
-// Claim precedes the last look at the notes before a deletion. Call Release in the end.
+// Claim begins a deletion, all of whose calls go through Step. Call Release in the end.
 func (d *Desk) Claim(ctx context.Context, streams ...inbox.StreamID) (*Claim, error) {
 	c := &Claim{desk: d, streams: streams}
-	return c, c.Keep(ctx)
+	return c, c.keep(ctx)
 }
 
-// Keep precedes each step of the deletion, and renews the claim if that is due. It fails with ErrChanged if the claim may have run out.
-func (c *Claim) Keep(ctx context.Context) error {
+// IsMade reports whether colleagues can see the claim. Until they can, a step should be one call.
+func (c *Claim) IsMade() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return !c.made.IsZero()
+}
+
+// Step deletes a part of a source, unless a note about it has come since the Thread was made. It then fails with ErrChanged.
+// Any step may make room for a Take. So until the claim is made, steps take turns, and each tries again and looks at the notes.
+func (c *Claim) Step(ctx context.Context, t *Thread, step func() error) error {
+	c.mu.Lock()
+	err := c.keep(ctx)
+	isMade := !c.made.IsZero()
+	if isMade {
+		c.mu.Unlock()
+	} else {
+		defer c.mu.Unlock()
+	}
+	if err == nil && !t.claimed {
+		err = t.checkNotes(ctx)
+	}
+	if errors.Is(err, ErrChanged) && t.begun {
+		return errStopped
+	} else if err != nil {
+		return err
+	}
+	t.claimed, t.begun = isMade, true
+	return step()
+}
+
+// keep makes or renews the claim if that is due, and has room. It fails with ErrChanged if the claim may have run out.
+func (c *Claim) keep(ctx context.Context) error {
 	now := time.Now().Round(0) // by the wall clock, which runs on while a laptop sleeps
 	if age := now.Sub(c.made).Abs(); age < claimRenewal {
 		return nil
 	} else if c.notes != nil && age > claimLife-claimRenewal {
 		return ErrChanged
-	} else if err := c.post(ctx, now); err != nil {
+	} else if err := c.post(ctx, now); errors.Is(err, inbox.ErrFull) || errors.Is(err, inbox.ErrQuota) { // only deleting makes room
+		return nil
+	} else if err != nil {
 		return err
 	}
 	c.made = now
 	return nil
 }
 
-// post needs no word on an overdue masthead, since any token can see which streams go.
+// post needs neither a checked invitation nor a word on an overdue masthead, since any token can see which streams go.
 func (c *Claim) post(ctx context.Context, now time.Time) error {
 	d := c.desk
-	colleagues, err := d.unrevoked(ctx, without(d.Colleagues, seal.Cards{d.key.Card()}))
-	if len(colleagues) == 0 || err != nil {
+	colleagues, err := d.present(ctx)
+	if colleagues = without(colleagues, seal.Cards{d.key.Card()}); len(colleagues) == 0 || err != nil {
 		return err
 	} else if err := d.checkMayDelete(ctx); err != nil {
 		return err
@@ -74,8 +107,6 @@ func (c *Claim) post(ctx context.Context, now time.Time) error {
 	note, err := d.Thread(inbox.NotesStream).postFor(ctx, rand.Text(), Said{Written: now.UTC().Truncate(time.Second), Deleting: c.streams}, colleagues)
 	if err == nil {
 		c.notes = append(c.notes, note)
-	} else if errors.Is(err, inbox.ErrFull) || errors.Is(err, inbox.ErrQuota) { // no Take has room either, and only deleting makes any
-		return nil
 	}
 	return err
 }
@@ -93,8 +124,8 @@ func (c *Claim) Release(ctx context.Context) {
 	}
 }
 
-// CheckNotes fails with ErrChanged if a note about the source has come since the Thread was made.
-func (t *Thread) CheckNotes(ctx context.Context) error {
+// checkNotes fails with ErrChanged if a note about the source has come since the Thread was made.
+func (t *Thread) checkNotes(ctx context.Context) error {
 	isNews := func(note Note) bool {
 		return note.Deleting == nil && !slices.ContainsFunc(t.notes, func(known Note) bool { return isSameNote(known, note) })
 	}

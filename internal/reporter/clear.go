@@ -54,7 +54,7 @@ func (t *Thread) ban(ctx context.Context, banned bool) error {
 }
 
 // Delete deletes the tips that a [History.Mark] covers, with the replies and the notes about them, if the source still has that mark.
-// With ban, it first shuts the source out.
+// With ban, it first shuts the source out. It fails with any [Thread.Doubt].
 func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban bool) error {
 	claim, err := d.Claim(ctx, id)
 	if err != nil {
@@ -69,30 +69,39 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, ban 
 	if mark == "" {
 		return ErrChanged
 	}
+	claimed := c.IsMade()
 	t, history, err := c.desk.Within(Shown{Mark: mark}).look(ctx, id)
-	if err == nil {
-		err = c.Keep(ctx)
-	}
-	if err == nil && ban {
-		err = t.ban(ctx, true)
-	}
 	if err != nil {
 		return err
-	} else if err := t.DeleteAllButMessages(ctx); err != nil {
+	}
+	t.claimed = claimed
+	others := 0
+	for _, e := range history.Entries {
+		if e.Kind == KindTip && !e.isOwn {
+			others++
+		}
+	}
+	if doubt := t.Doubt(others); doubt != nil {
+		return doubt
+	}
+	if err := c.Step(ctx, t, func() error {
+		if ban {
+			if err := t.ban(ctx, true); err != nil {
+				return err
+			}
+		}
+		return t.DeleteAllButMessages(ctx)
+	}); err != nil {
 		return err
 	}
 	var refusal error // of one tip, which must not keep the others
-	own, others, waiting := 0, 0, 0
+	own, waiting := 0, 0
 	for _, e := range history.Entries {
 		if e.isWaiting() {
 			waiting++
-		} else if e.Kind == KindTip && !e.isOwn {
-			others++
-		} else if e.Kind == KindTip {
+		} else if e.Kind == KindTip && e.isOwn {
 			own++
-			if err := c.Keep(ctx); err != nil {
-				return err
-			} else if err := t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref); errors.Is(err, inbox.ErrForbidden) {
+			if err := c.Step(ctx, t, func() error { return t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref) }); errors.Is(err, inbox.ErrForbidden) {
 				refusal = err
 			} else if err != nil && !errors.Is(err, inbox.ErrNotFound) {
 				return err
@@ -116,7 +125,7 @@ func (t *Thread) FinishDeleting(ctx context.Context, others int) error {
 		}
 	}
 	for _, note := range t.notes {
-		if others > 0 && note.Turn > 0 && len(note.To) > 1 || note.Deleting != nil {
+		if others > 0 && (note.Turn > 0 || note.Retracts != "") && len(note.To) > 1 || note.Deleting != nil {
 			continue
 		}
 		if err := t.remote.Proving(note.Proof).Withdraw(ctx, inbox.NotesStream, note.Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {

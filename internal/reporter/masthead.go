@@ -155,14 +155,23 @@ func (d *Desk) mayGet(ctx context.Context, colleagues seal.Cards) (seal.Cards, e
 	return d.unrevoked(ctx, colleagues)
 }
 
-// unrevoked leaves out the colleagues whom the latest masthead lacks. It asks the inbox only if the folder has a masthead.
-func (d *Desk) unrevoked(ctx context.Context, colleagues seal.Cards) (seal.Cards, error) {
-	if len(colleagues) == 0 || !hasMasthead(d.dir) {
-		return colleagues, nil
+// present returns the latest masthead's reporters, or the colleagues if the folder has none.
+func (d *Desk) present(ctx context.Context) (seal.Cards, error) {
+	if !hasMasthead(d.dir) {
+		return d.Colleagues, nil
 	}
 	known, err := LatestMasthead(ctx, d.dir, d.Remote)
 	if err != nil {
 		return nil, fmt.Errorf("checking for revoked keys: %w", err)
 	}
-	return without(colleagues, without(colleagues, known.Reporters)), nil
+	return known.Reporters, nil
+}
+
+// unrevoked leaves out the colleagues whom the latest masthead lacks. It asks the inbox only if the folder has a masthead.
+func (d *Desk) unrevoked(ctx context.Context, colleagues seal.Cards) (seal.Cards, error) {
+	if len(colleagues) == 0 || !hasMasthead(d.dir) {
+		return colleagues, nil
+	}
+	present, err := d.present(ctx)
+	return without(colleagues, without(colleagues, present)), err
 }

@@ -30,6 +30,8 @@ type Said struct {
 	Turn   uint64   `json:"turn,omitzero"`
 	Owner  string   `json:"owner,omitzero"`
 	Handed []string `json:"handed,omitzero"` // the envelopes whose keys Owner was given
+	// Retracts is the envelope of a turn of the same writer's that was refused. Not every token may withdraw one.
+	Retracts string `json:"retracts,omitzero"`
 
 	// Deleting has the sources of a [Claim], in place of About.
 	Deleting []inbox.StreamID `json:"deleting,omitzero"`
@@ -60,14 +62,17 @@ func isSameNote(a, b Note) bool { return a.Ref == b.Ref && a.Envelope == b.Envel
 type board struct {
 	about map[inbox.StreamID][]Note
 	keys  seal.FileKeys
+
+	hasUnopened bool // some note is for others, and may be about any source
 }
 
 func newBoard(notes []Note) *board {
-	b := &board{map[inbox.StreamID][]Note{}, seal.FileKeys{}}
+	b := &board{about: map[inbox.StreamID][]Note{}, keys: seal.FileKeys{}}
 	for _, note := range slices.Backward(notes) { // so that no later note can spoil a key
 		maps.Copy(b.keys, note.Keys)
 	}
 	for _, note := range notes {
+		b.hasUnopened = b.hasUnopened || note.Envelope == ""
 		for _, id := range note.Deleting[:min(len(note.Deleting), MostClaimed)] {
 			b.about[id] = append(b.about[id], note)
 		}

@@ -31,6 +31,8 @@ type standing struct {
 	last    Note   // the turn that says who has the source
 	turns   uint64 // that took effect
 	highest uint64 // of all the turns' numbers
+
+	strangers Note // the last turn of an unknown key that has opened a tip, as a new colleague's has
 }
 
 type weighedNote struct {
@@ -61,14 +63,29 @@ func weigh(stream inbox.StreamID, tips readership, keys seal.FileKeys, notes []N
 			maps.Copy(s.writers, note.Writers)
 		}
 	}
+	type retraction struct {
+		envelope string
+		signer   seal.CardID
+	}
+	retracted := map[retraction]bool{}
+	for _, note := range notes {
+		if note.Retracts != "" {
+			retracted[retraction{note.Retracts, note.Signer}] = true
+		}
+	}
 	for i, note := range notes {
 		w := weighedNote{Note: note, by: note.Signer.Name(), counts: note.Signer != "" && knowsSubject(note), opens: opens[i]}
 		if w.by == "" {
 			w.by = s.writers[note.Envelope]
 			w.counts = w.by != ""
 		}
-		if w.counts && note.Turn > 0 {
+		if w.counts {
+			s.highest = max(s.highest, note.Turn)
+		}
+		if stands := note.Turn > 0 && !retracted[retraction{note.Envelope, note.Signer}]; stands && w.counts {
 			s.takeTurn(&w)
+		} else if stands && w.by == "" && seal.ProvesStream([]string{note.StreamProof}, stream) {
+			s.strangers = note
 		}
 		s.notes = append(s.notes, w)
 	}
@@ -101,7 +118,6 @@ func (s *standing) addReaders(note Note, keys seal.FileKeys) (handed bool) {
 
 // takeTurn lets the first saved win, of two that were written at once. A turn cannot lose to one that its writer cannot read.
 func (s *standing) takeTurn(w *weighedNote) {
-	s.highest = max(s.highest, w.Turn)
 	if w.Turn > s.last.Turn || w.Signer != "" && !slices.Contains(s.last.To, w.Signer) {
 		w.inEffect, w.from = true, s.last.Owner
 		s.last = w.Note

@@ -120,7 +120,7 @@ func (d *Desk) WriteNote(ctx context.Context, id inbox.StreamID, key, text strin
 }
 
 // Assign says who has a source: this reporter, nobody, or a colleague, who is handed the keys of all that this reporter can
-// read of it. It fails with ErrOvertaken unless turn is still the Thread's.
+// read of it. It fails with ErrOvertaken unless turn is still the Thread's. A turn that fails is retracted.
 func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner string) error {
 	heir := d.Colleagues.Named(owner)
 	if owner != "" && len(heir) == 0 {
@@ -144,12 +144,30 @@ func (d *Desk) Assign(ctx context.Context, id inbox.StreamID, turn uint64, owner
 		overtaken = fmt.Errorf("%s can now read it, but %w", owner, ErrOvertaken)
 	}
 	said.Turn, said.Owner = t.standing().highest+1, owner
-	if err := t.post(ctx, rand.Text(), said, readers); err != nil {
-		return err
-	} else if err := d.ReadNotes(ctx); err != nil {
+	if readers, err = d.mayGet(ctx, readers); err != nil {
 		return err
 	}
-	t.notes, t.weighed = d.Thread(id).notes, nil
+	posted, err := t.postFor(ctx, rand.Text(), said, readers)
+	if err != nil {
+		return err
+	} else if err = t.checkTurn(ctx, owner, overtaken); err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releasePatience)
+	defer cancel()
+	retraction := Said{About: id, Written: said.Written, Retracts: posted.Envelope}
+	if _, failure := t.postFor(ctx, rand.Text(), retraction, readers); failure != nil {
+		return fmt.Errorf("%w. Your change may stand all the same, since it could not be taken back: %w", err, failure)
+	}
+	return err
+}
+
+// checkTurn fails if the turn that was just posted has lost to another, or to a deletion.
+func (t *Thread) checkTurn(ctx context.Context, owner string, overtaken error) error {
+	if err := t.desk.ReadNotes(ctx); err != nil {
+		return err
+	}
+	t.notes, t.weighed = t.desk.Thread(t.stream).notes, nil
 	if _, present := t.Turn(); present != owner {
 		return overtaken
 	} else if err := t.checkUnclaimed(); err != nil {

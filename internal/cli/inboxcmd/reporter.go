@@ -298,8 +298,16 @@ func (c *reporterSaveCommand) Run(ctx context.Context, parent *reporterCommand) 
 		ref, err := parseRef(c.Ref)
 		if err != nil {
 			return err
+		} else if err := t.save(ctx, ref, c.Into); err != nil {
+			return err
 		}
-		return t.save(ctx, ref, c.Into)
+		for m, err := range reporter.Messages(ctx, t.remote, t.id) { // a failure leaves it unread
+			if err == nil && m.Ref.Short() == ref.Short() {
+				saved = append(saved, m.ID.String())
+				break
+			}
+		}
+		return nil
 	}
 	for m, err := range reporter.Messages(ctx, t.remote, t.id) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {

@@ -31,7 +31,7 @@ func explainRights(err error) error {
 type reporterDeleteCommand struct {
 	Stream  string   `arg:"" optional:"" help:"The start of the stream's ID. Its tips for other reporters alone stay."`
 	Message []string `placeholder:"REF" help:"Delete only this message or file. May be repeated."`
-	Yes     bool     `short:"y" help:"Do not ask, and delete nothing if a tip is unread or a colleague has the source."`
+	Yes     bool     `short:"y" help:"Do not ask, and delete nothing if a tip is unread or a colleague may have the source."`
 }
 
 func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand) error {
@@ -54,10 +54,12 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 	return explainRights(err)
 }
 
-// objections names what the page's dialog would. A repeat of a tip counts by itself.
-func (t thread) objections(tips []reporter.Target) (sentences []string) {
+// objections names what the page's dialog or its refusal would. A repeat of a tip counts by itself.
+func (t thread) objections(tips []reporter.Target, others int) (sentences []string) {
 	if _, owner := t.Turn(); owner != "" && owner != t.desk.Name() {
 		sentences = append(sentences, fmt.Sprintf("Your colleague %s has taken this source.", owner))
+	} else if doubt := t.Doubt(others); doubt != nil {
+		sentences = append(sentences, fmt.Sprintf("Take care: %v.", doubt))
 	}
 	reading := t.desk.Reading(t.id)
 	if unread := slices.DeleteFunc(slices.Clone(tips), func(tip reporter.Target) bool { return tip.Damaged || reading.WasShown(tip.Name) }); len(unread) > 0 {
@@ -67,8 +69,8 @@ func (t thread) objections(tips []reporter.Target) (sentences []string) {
 }
 
 // deleteTips deletes an unread or a taken tip only after a question that has named it so.
-func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips []reporter.Target) error {
-	if objections := strings.Join(t.objections(tips), " "); objections != "" && (c.Yes || !console.IsTerminal(os.Stdin)) {
+func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips []reporter.Target, others int) error {
+	if objections := strings.Join(t.objections(tips, others), " "); objections != "" && (c.Yes || !console.IsTerminal(os.Stdin)) {
 		return fmt.Errorf("nothing of stream %s was deleted. %s To delete it all the same, run this at a terminal without --yes, or name each tip with --message", shortID(t.id), objections)
 	} else if objections != "" {
 		fmt.Fprintln(os.Stderr, objections)
@@ -82,17 +84,19 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 		return err
 	}
 	defer claim.Release(ctx)
-	if err := t.CheckNotes(ctx); err != nil {
-		return err
-	} else if err := t.DeleteAllButMessages(ctx); err != nil { // first, since a repeat needs the tips' proofs
+	// This comes first, since a repeat needs the tips' proofs.
+	if err := claim.Step(ctx, t.Thread, func() error { return t.DeleteAllButMessages(ctx) }); err != nil {
 		return err
 	}
-	for some := range slices.Chunk(tips, tipsPerClaimCheck) {
-		if err := claim.Keep(ctx); err != nil {
-			return err
-		} else if err := deleteAll(ctx, some); err != nil {
+	for len(tips) > 0 {
+		some := tips[:1]
+		if claim.IsMade() {
+			some = tips[:min(len(tips), tipsPerClaimCheck)]
+		}
+		if err := claim.Step(ctx, t.Thread, func() error { return deleteAll(ctx, some) }); err != nil {
 			return err
 		}
+		tips = tips[len(some):]
 	}
 	return console.PrintLine("Deleted %s.", extent)
 }
@@ -107,7 +111,7 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 	if len(own) == 0 && errors.Is(unread, inbox.ErrNotFound) {
 		return unread
 	} else if len(own) > 0 || unread == nil {
-		err = c.deleteTips(ctx, t, own)
+		err = c.deleteTips(ctx, t, own, others)
 	}
 	if err == nil && unread == nil {
 		err = t.FinishDeleting(ctx, others)
