@@ -6,6 +6,29 @@ Each commit also woke every other machine with its news, and each machine heard 
 **Method.** The processes, 24 shards and `bench/inbox users` with its service shared 32 otherwise idle AMD EPYC cores and one virtual disk, with ext4 and no journal. Stairs lasted 5 to 7 s, and every message was checked.
 The builds also timed their commits and syncs. Each figure is a single run unless it is given several times. One build's CPU varies by a tenth, and its p99 by half.
 
+## The result
+
+These are three runs of 5240d4e8. The host kept its cores waiting for 92, 187 and 6 s in them, so the third is the fair one. The runs of 81d37841 came between them, with waits of 4, 35 and 9 s.
+
+| At 5,000 a second | 81d37841 | 5240d4e8 |
+| --- | --- | --- |
+| Receipts' median, ms | 14, 20, 13 | 16, 18, **7** |
+| The recipients', ms | 74, 103, 69 | 54, 58, **22** |
+
+For the number of machines, each had 1,000 messages a second, four thirds of a core and eight replicas. With all 32 cores, three would have no beat and cost more than 24 do.
+
+```sh
+GOMAXPROCS=4 SHARDS=8 taskset -c 0-3 bench/inbox/replicas.sh users --count 1000 --rate 3000 --for 9s
+GOMAXPROCS=4 SHARDS=64 MACHINES=24 bench/inbox/replicas.sh users --count 8000 --arrivals 3000 --rate 24000 --for 9s
+```
+
+| | 3 machines | 24 machines |
+| --- | --- | --- |
+| CPU, µs a message | 724, 638, **579** | 925, 872, **818** |
+| Receipts' median, ms | 20, 20, **16** | 1,630, 2,470, **47** |
+
+So 24 machines cost 1.3 to 1.4 times what three do. The two long waits were all before the receipt, presumably in the load, which had only four threads. An idle machine among 24 took 0.12 cores in an earlier run, and one among three with 24 shards 0.15.
+
 ## The beat
 
 A machine's beat follows the load on its CPUs. It has none up to 30% of them, and 20 ms from 55%. Between those it grows with the square, and it takes about a second to follow, since a longer beat lowers the load.
@@ -51,6 +74,8 @@ At a light load the limit was the disk's 55,000 requests a second, since a sync 
 - **Cuts** come at up to 12 MiB in place of 4 on a machine with many replicas, if its memory and its disk have room. More rows then die before they reach Pebble. At 50,000 a second, the disk took 13.1 and 13.5 kB a message against 14.5 and 15.2, and the p99 was 190 and 182 ms against 244 and 227.
   Three processes held 1.5 GB more at that rate, and one that is killed replays more.
 
+A tick at first wrote that length on the replica's goroutine with nobody hearing for it, so a disk that hung there would have held up the shard. That was found by reading.
+
 ## News
 
 Every machine still gets all of a shard's news, in order. But a commit wakes only those that have called for that stream or read that shard since they were last woken. Bans and other rare changes wake all.
@@ -64,4 +89,16 @@ An announcement comes back to its own machine from every shard, and goes to the 
 - **Compressing entries** with S2 saved 21 and 26% of two logs, for 2 ns a byte. Every replica would first have to be upgraded.
 - **Logging only a record's changes** would save most of the 1.8 kB of streams' records among a message's 3.2. But a snapshot relies on an entry's writes not depending on what they replace.
 - **Sending a reply's news only to those that wait** would save about 0.8 µs a message for each machine. A mistake would then hold a reply back for good, where it now costs 200 ms.
+- **Telling followers of a commit only with the next entry** would save four of a commit's ten frames. But a follower would apply a deletion up to 100 ms later, and might stop before it had.
 - **Closing a cut log's file on another goroutine** would take 2 to 8 ms from each cut, which is under 1% of a replica's time.
+
+## A refill under load
+
+With the stores in memory and 20 shared cores, 8,000 sources had up to 100 keyed messages each under way. One machine was stopped and emptied, and was whole again within 11 s of its start. These are single runs of 35 s, in steps of 5 s.
+
+| | With the refill | Without |
+| --- | --- | --- |
+| Receipts a second, in thousands | 116 to 209 | 109 to 194 |
+| The service's reads a second, in thousands | 28 to 47 | 45 to 70 |
+
+The sources' own program was the limit in the second run, so neither shows the inbox's best. The service loses a third. In the first run the refilled machine also gave up its leads again, and had only one back by the end.
