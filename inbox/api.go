@@ -66,6 +66,7 @@ const codeBadRequest, codePrecondition = "bad_request", "precondition_required"
 type errorBody struct {
 	Code  string `json:"code,omitzero"`
 	Error string `json:"error,omitzero"`
+	Left  AsOf   `json:"left,omitzero"` // of a store.OutdatedPart
 }
 
 // sentBody is a Sent in JSON: a number and a ref, or an error.
@@ -354,7 +355,8 @@ func (r *request) respond(result any, err error) {
 func describe(err error) (int, errorBody) {
 	for _, known := range apiErrors {
 		if errors.Is(err, known.err) {
-			return known.status, errorBody{Code: known.code, Error: err.Error()}
+			part, _ := errors.AsType[store.OutdatedPart](err)
+			return known.status, errorBody{Code: known.code, Error: err.Error(), Left: part.Left}
 		}
 	}
 	return http.StatusServiceUnavailable, errorBody{Code: "unavailable", Error: err.Error()}

@@ -1,7 +1,6 @@
 package inbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,30 +90,16 @@ func (r *Remote) changeAsOfNow(ctx context.Context, method, subject, part string
 
 // DropConsumer is [Inbox.DropConsumer].
 func (r *Remote) DropConsumer(ctx context.Context, name string) error {
-	drop := func(asOf AsOf) error {
-		return r.changeAsOf(ctx, http.MethodDelete, "consumers/"+pathWord(name), url.Values{}, asOf)
-	}
-	first, err := r.ConsumerNow(ctx, name)
-	if err != nil {
-		return err
-	} else if err := drop(first); !errors.Is(err, ErrOutdated) || len(first.ByShard()) == 0 {
-		return err
-	}
-	for shard, asOf := range first.ByShard() { // those that have dropped it know the repeat, and only the others get a new AsOf
-		_, err := whileOutdated(func() (any, error) {
-			refusal := drop(asOf)
-			if !errors.Is(refusal, ErrOutdated) {
-				return nil, refusal
-			}
-			now, err := r.ConsumerNow(ctx, name)
-			if each := now.ByShard(); shard < len(each) {
-				asOf = each[shard]
-			}
-			return nil, cmp.Or(err, refusal)
-		})
-		if err != nil {
-			return err
+	var left AsOf // the shards that have yet to drop it, once others have
+	_, err := whileOutdated(func() (any, error) {
+		now, err := r.ConsumerNow(ctx, name)
+		if err == nil {
+			err = r.changeAsOf(ctx, http.MethodDelete, "consumers/"+pathWord(name), url.Values{}, store.Within(now, left))
 		}
-	}
-	return nil
+		if part, ok := errors.AsType[store.OutdatedPart](err); ok {
+			left = part.Left
+		}
+		return nil, err
+	})
+	return err
 }

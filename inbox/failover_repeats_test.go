@@ -40,12 +40,12 @@ func TestAFailoverBansOnce(t *testing.T) {
 	source := r.source()
 	check(r.send(source, "tip"))
 	id := source.State().ID()
-	check(r.failingOver(func() {
+	r.wantError(r.failingOver(func() {
 		if !r.summary(id).Banned {
 			panic("the first try has done nothing")
 		}
 		check(r.Ban(r.ctx, id, false))
-	}).Ban(r.ctx, id, true))
+	}).Ban(r.ctx, id, true), errUnknownOutcome)
 	if r.summary(id).Banned {
 		t.Error("one call has banned the stream again, after another caller had lifted its ban")
 	}
@@ -61,24 +61,9 @@ func TestAFailoverDropsOnce(t *testing.T) {
 		}
 	}
 	readAll()
-	check(r.failingOver(readAll).DropConsumer(r.ctx, "desk"))
+	r.wantError(r.failingOver(readAll).DropConsumer(r.ctx, "desk"), errUnknownOutcome)
 	if len(must(r.Next(r.ctx, "desk", Step{}))) > 0 {
 		t.Error("one call has dropped the consumer again, with what it had acknowledged since")
-	}
-}
-
-func TestACallThatTheInboxHasForgottenIsNotMadeAnew(t *testing.T) {
-	r := newRig(t, onDisk(vfs.NewMem()), Config{})
-	source := r.source()
-	check(r.send(source, "tip"))
-	id := source.State().ID()
-	r.wantError(r.failingOver(func() {
-		for range 100 {
-			check(r.remote().Ban(r.ctx, id, false))
-		}
-	}).Ban(r.ctx, id, true), errUnknownOutcome)
-	if r.summary(id).Banned {
-		t.Error("one call has banned the stream again, after another caller had lifted its ban")
 	}
 }
 
@@ -92,22 +77,26 @@ func TestAFailoverRevokesNoLaterToken(t *testing.T) {
 
 func TestADropThatOneShardRefusesIsNotRepeatedInAnother(t *testing.T) {
 	m := newMovingInbox(t, InitOptions{Shards: 2})
-	source := m.source()
-	for ShardOf(source.State().ID(), 2) != 1 {
-		source = m.source()
+	sendIn := func(shard int) {
+		source := m.source()
+		for ShardOf(source.State().ID(), 2) != shard {
+			source = m.source()
+		}
+		check(m.send(source, "pay"))
 	}
-	check(m.send(source, "pay"))
 	neighbour := "" // whose drop outdates the desk's
 	for i := 0; neighbour == "" || sha256.Sum256([]byte(neighbour))[15] != sha256.Sum256([]byte("desk"))[15]; i++ {
 		neighbour = fmt.Sprint("other-", i)
 	}
 	readAll := func() { must(m.Next(m.ctx, "desk", Step{Ack: Refs(must(m.Next(m.ctx, "desk", Step{})))})) }
+	sendIn(2)
 	readAll()
+	sendIn(1) // where the drop has nothing to undo, and so is not refused
 	var refused atomic.Bool
 	api := m.Handler(testToken)
 	machine := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodDelete && !refused.Swap(true) {
-			check(m.store.DropConsumerAsOf(m.ctx, neighbour, must(m.ConsumerNow(m.ctx, neighbour)).ByShard()[1]))
+			check(m.DropConsumer(m.ctx, neighbour))
 			defer readAll()
 		}
 		api.ServeHTTP(w, request)
@@ -116,7 +105,48 @@ func TestADropThatOneShardRefusesIsNotRepeatedInAnother(t *testing.T) {
 	remote := NewRemote(machine.URL, testToken)
 	defer remote.Close()
 	check(remote.DropConsumer(m.ctx, "desk"))
-	if len(must(m.Next(m.ctx, "desk", Step{}))) > 0 {
-		t.Error("one call has dropped the consumer twice in the first shard")
+	for i, want := range []int{0, 1} {
+		if unread := must(m.Next(m.ctx, "desk", Step{Shard: i + 1})); len(unread) != want {
+			t.Errorf("shard %d has %d unread messages, want %d", i+1, len(unread), want)
+		}
 	}
+}
+
+func TestAnotherCallersBanWithTheSameAsOfPassesForNoRepeat(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	source := r.source()
+	check(r.send(source, "tip"))
+	id := source.State().ID()
+	for _, banned := range []bool{true, false} {
+		seen := must(r.store.StreamNow(r.ctx, id))
+		check(r.remote().Ban(r.ctx, id, banned))
+		check(r.remote().Ban(r.ctx, id, !banned))
+		r.wantError(r.store.BanAsOf(r.ctx, id, banned, seen), ErrOutdated)
+
+		check(r.remote().Ban(r.ctx, id, banned))
+		abandoned := must(r.store.StreamNow(r.ctx, id))
+		check(r.store.BanAsOf(r.ctx, id, banned, seen)) // which has nothing to undo
+		r.wantError(r.store.BanAsOf(r.ctx, id, !banned, abandoned), ErrOutdated)
+	}
+}
+
+func TestAnotherCallersDropWithTheSameAsOfPassesForNoRepeat(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	check(r.send(r.source(), "pay"))
+	readAll := func() { must(r.Next(r.ctx, "desk", Step{Ack: Refs(must(r.Next(r.ctx, "desk", Step{})))})) }
+	readAll()
+	seen := must(r.ConsumerNow(r.ctx, "desk"))
+	check(r.remote().DropConsumer(r.ctx, "desk"))
+	readAll()
+	r.wantError(r.store.DropConsumerAsOf(r.ctx, "desk", seen), ErrOutdated)
+}
+
+func TestACallThatOnlyItsFirstTryHasOutdatedSucceeds(t *testing.T) {
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	source := r.source()
+	check(r.send(source, "tip"))
+	must(r.Next(r.ctx, "desk", Step{Ack: Refs(must(r.Next(r.ctx, "desk", Step{})))}))
+	check(r.failingOver(func() {}).DropConsumer(r.ctx, "desk"))
+	check(r.failingOver(func() {}).Ban(r.ctx, source.State().ID(), true))
+	check(r.failingOver(func() {}).Ban(r.ctx, source.State().ID(), false))
 }

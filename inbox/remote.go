@@ -130,6 +130,8 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 		return nil, errors.New("the inbox refused this token, which is revoked or mistyped: ask its operator for another")
 	} else if response.StatusCode == http.StatusUnauthorized {
 		return nil, fmt.Errorf("the server at %s refused this inbox's token: it is another inbox, or has another %s", r.base, tokenFile)
+	} else if failure.Left != "" {
+		return nil, store.OutdatedPart{Left: failure.Left}
 	}
 	err = errorOf(failure.Code, fmt.Sprintf("%d: %q", response.StatusCode, failure.Error))
 	if r.finder != nil && carriesFile(request) && response.StatusCode == http.StatusServiceUnavailable && !errors.Is(err, ErrHeld) {

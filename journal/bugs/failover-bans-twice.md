@@ -9,12 +9,12 @@ Status: fixed
 
 **Cause.** The `Remote` repeated the request at another machine, which refused it because the first try had made its [`as_of`](closed-call-takes-effect.md) outdated. It took that to mean that the call had done nothing, read a new `as_of`, and called again.
 
-**Fix.** One `as_of` takes effect once. Each of the 256 rows for bans, and for drops, keeps a keyed digest of its last 16 calls, and a repeat of one of those succeeds and does nothing. That also serves scripts, which repeat by hand.
-A `Remote` reads a new `as_of` only if no try of the old one can have taken effect. Otherwise it says that the outcome is unknown, which covers tokens, calls that the row has forgotten, and a leader of an earlier release. A drop gets a new `as_of` only for the shards that refuse the old one.
+**Fix.** An outdated ban or drop succeeds if it would change nothing, as when only its own first try has come since. That also serves scripts, which repeat by hand.
+A `Remote` reads a new `as_of` only if no try of the old one can have taken effect. Otherwise it says that the outcome is unknown, which covers tokens, calls that another has undone, and a leader of an earlier release. A refusal of a drop names the shards that have refused, and only those get a new `as_of`. An earlier release names none, so there the others still drop twice.
 
-**Not taken.** To report every such outcome as unknown needs no row, but would fail the plain case, in which only the call itself has changed anything.
+**What failed.** The first fix kept digests of the last calls, and [took another caller's first call for a repeat](confirmed-ban-does-nothing.md). One request for each shard would leave an abandoned drop half done.
 The rule does not close [a call that was given up](closed-call-takes-effect.md), which arrives once and finds nothing changed.
 
-**Cost.** A ban or a drop writes one more row of up to 130 bytes. The rows are at most 512 in a shard, and earlier releases ignore them. No message's path has changed.
+**Cost.** Such a refusal has one more field. No message's path has changed.
 
-**Tests.** `TestAFailoverBansOnce`, `TestAFailoverDropsOnce`, `TestACallThatTheInboxHasForgottenIsNotMadeAnew`, `TestAFailoverRevokesNoLaterToken` and `TestADropThatOneShardRefusesIsNotRepeatedInAnother`
+**Tests.** `TestAFailoverBansOnce`, `TestAFailoverDropsOnce`, `TestACallThatOnlyItsFirstTryHasOutdatedSucceeds`, `TestAFailoverRevokesNoLaterToken` and `TestADropThatOneShardRefusesIsNotRepeatedInAnother`

@@ -221,6 +221,27 @@ func (store *Store) ConsumerNow(ctx context.Context, name string) (AsOf, error) 
 	return asOfFrom(c.hash(), pasts...), err
 }
 
+// Within narrows a consumer's AsOf to the shards that another names. An empty one narrows nothing.
+func Within(a, other AsOf) AsOf {
+	record, _ := parseAsOf[consumerPast](a) // a foreign one has no shards
+	named, _ := parseAsOf[consumerPast](other)
+	if other == "" || len(named.parts) != len(record.parts) {
+		return a
+	}
+	for i, past := range named.parts {
+		if past == nil {
+			record.parts[i] = nil
+		}
+	}
+	return asOfFrom(record.owner, record.parts...)
+}
+
+// OutdatedPart is ErrOutdated for a consumer's call that all shards have carried out, except those that Left names.
+type OutdatedPart struct{ Left AsOf }
+
+func (OutdatedPart) Error() string { return ErrOutdated.Error() }
+func (OutdatedPart) Unwrap() error { return ErrOutdated }
+
 // inShards makes a call on a consumer in one shard, counted from 1, or with 0 in all. It gives each shard its own past.
 func (store *Store) inShards(ctx context.Context, shard int, name string, asOf AsOf, callFor func(consumer, *consumerPast) call) error {
 	c, err := consumerNamed(name)
@@ -231,12 +252,21 @@ func (store *Store) inShards(ctx context.Context, shard int, name string, asOf A
 	if err != nil {
 		return err
 	}
-	return together(store.count, func(i int) error {
+	left := make([]*consumerPast, store.count)
+	err = together(store.count, func(i int) error {
 		if shard != 0 && shard != i+1 || asOf != "" && pasts[i] == nil {
 			return nil
 		}
-		return store.do(ctx, i, callFor(c, pasts[i]))
+		err := store.do(ctx, i, callFor(c, pasts[i]))
+		if pasts[i] != nil && errors.Is(err, ErrOutdated) {
+			left[i], err = pasts[i], nil
+		}
+		return err
 	})
+	if err == nil && cmp.Or(left...) != nil {
+		return OutdatedPart{asOfFrom(c.hash(), left...)}
+	}
+	return err
 }
 
 type consumerNowCall struct {

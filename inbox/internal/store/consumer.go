@@ -185,12 +185,12 @@ func (s *shard) dropConsumer(ctx context.Context, k ticket, c consumer, past *co
 	_, err := transact(ctx, s.lane, operation{}, func(t *txn) (any, error) {
 		return nil, t.onceOnly(k, func() error {
 			var later runs[Place]
-			if t.isOutdated(c, past) {
-				return t.refuseOutdated(t.dropCall(c, past))
-			} else if past != nil {
-				t.rememberCall(t.dropCall(c, past))
-				later = t.acked(c)
+			if past != nil {
+				later = slices.Clone(t.acked(c))
 				later.cut(1, past.acked)
+			}
+			if t.isOutdated(c, past) && !slices.Equal(later, t.acked(c)) { // a repeat usually has nothing to undo
+				return ErrOutdated
 			}
 			if len(later) > 0 {
 				t.save(c.key(t.names), &consumerRecord{later, []byte(c)})
