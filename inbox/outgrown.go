@@ -170,16 +170,22 @@ func (in *Inbox) checkAlone(ctx context.Context) error {
 	return nil
 }
 
-// tellAtAddress is for a lone inbox to which the address has been moved. Restored replicas may be a rehearsal beside the real inbox, until they serve a source.
+// tellAtAddress is for a lone inbox to which the address has been moved. A store that has ever been held may be a rehearsal beside the real inbox, until it serves a source.
 func (in *Inbox) tellAtAddress(c Config) {
-	for restored := exists(c.Dir, restoredFile); c.Address != "" && pause.For(in.ctx, tellEvery); {
+	for c.Address != "" && pause.For(in.ctx, tellEvery) {
 		chart, self := in.replicas.Chart(), in.replicas.Self()
 		isPeers := slices.ContainsFunc(chart.Addresses(), func(peer string) bool { return strings.EqualFold(c.placeOf(peer), c.Address) })
 		isFirst := !slices.ContainsFunc(chart.Members(), func(other int) bool { return other < self && in.replicas.Reaches(other) })
-		if !isPeers && (restored && in.metrics.receipts.Load() > 0 || !restored && isFirst) {
+		if !isPeers && (in.metrics.receipts.Load() > 0 || isFirst && in.wasNeverHeld()) {
 			in.tellOfGrowth(c, c.Address)
 		}
 	}
+}
+
+func (in *Inbox) wasNeverHeld() bool {
+	ctx, cancel := context.WithTimeout(in.ctx, tellWithin)
+	defer cancel()
+	return in.store.WasNeverHeld(ctx)
 }
 
 func (in *Inbox) tellWhileMissed(c Config, number int) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/internal/testkit"
 )
 
@@ -72,13 +73,44 @@ func TestPeersStopALoneInboxToWhichTheAddressHasMoved(t *testing.T) {
 	m, second := grownAndRestored(t, address)
 	own, ended := must(net.Listen("tcp", address)), make(chan error, 1)
 	go func() { ended <- second.Serve(own) }()
+	m.openPeersAt(address)
+	m.eventually("the lone inbox to stop", func() bool { return len(ended) > 0 })
+	m.wantError(<-ended, errOutgrown)
+}
+
+func TestATrialOnOtherMachinesStopsNoInboxThatWasOnceRestored(t *testing.T) {
+	t.Parallel()
+	address := testkit.ServerAddress()
+	m, real := grownAndRestored(t, address)
+	own := must(net.Listen("tcp", address))
+	go func() { _ = real.Serve(own) }()
+	check(real.resumeAs(WentBackSendReplies))
+	var backup bytes.Buffer
+	(&movingInbox{rig: real}).backUpTo(&backup)
+	m.config.Dir = t.TempDir()
+	check(Restore(m.ctx, Config{Dir: m.config.Dir, Alone: true}, &backup))
+	check(Grow(m.ctx, m.config.Dir, peerAddresses(3)))
+	trial := m.openPeersAt(address)[0]
+	var status Status
+	m.eventually("a hold", func() bool { status, _ = trial.Status(m.ctx); return status.Held != nil })
+	if !pause.For(real.entitled, 3*tellEvery) {
+		t.Fatal("a held trial has stopped the real inbox")
+	}
+	if check(trial.Resume(m.ctx, WentBackSendReplies, status.Held.AsOf)); !pause.For(real.entitled, 3*tellEvery) {
+		t.Fatal("a trial that has served no source has stopped the real inbox")
+	}
+}
+
+// openPeersAt starts the machines of a folder that has just grown, with another address for the inbox.
+func (m *movingInbox) openPeersAt(address string) (peers []*Inbox) {
 	m.config = settingsIn(m.config.Dir)
 	m.addMachines()
 	for _, p := range m.machines {
 		c := settingsIn(p.config.Dir)
 		c.Address = address
-		defer must(Open(m.ctx, c)).Close()
+		in := must(Open(m.ctx, c))
+		m.t.Cleanup(func() { _ = in.Close() })
+		peers = append(peers, in)
 	}
-	m.eventually("the lone inbox to stop", func() bool { return len(ended) > 0 })
-	m.wantError(<-ended, errOutgrown)
+	return peers
 }

@@ -162,6 +162,12 @@ func (store *Store) Held(ctx context.Context) (*Hold, error) {
 	return describeHold(shards), err
 }
 
+// WasNeverHeld reports whether the store is known to be neither restored nor a copy.
+func (store *Store) WasNeverHeld(ctx context.Context) bool {
+	var call holdCall
+	return store.do(ctx, 0, &call) == nil && call.Cause == 0 && call.ID == [16]byte{}
+}
+
 // presentHolds first finishes any resumption that was interrupted. It reads the first shard before the others,
 // so that it takes none of their holds for a new one because that shard's has just ended.
 func (store *Store) presentHolds(ctx context.Context) ([]holdCall, error) {
