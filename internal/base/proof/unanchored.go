@@ -41,14 +41,16 @@ func wereBornAfter(dates map[string]time.Time) bool {
 	return len(dates) > 0
 }
 
-// wereWrittenInTurn is false for an original, whose log was still written after a younger file.
+// wereWrittenInTurn is false for an original, whose log was still written after a younger file. A log that has yet to be written shows nothing.
 func wereWrittenInTurn(dirs []string) bool {
 	type life struct{ born, written, size int64 }
 	var lives []life
 	for _, dir := range dirs {
 		entries, _ := os.ReadDir(dir) // what cannot be read shows nothing
 		for _, entry := range entries {
-			if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			if info, err := entry.Info(); err == nil && info.Size() == 0 && filepath.Ext(entry.Name()) == ".log" {
+				return false
+			} else if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 				found, _ := identify(filepath.Join(dir, entry.Name()))
 				lives = append(lives, life{found.born, info.ModTime().UnixNano(), info.Size()})
 			}
