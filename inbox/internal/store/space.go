@@ -49,7 +49,9 @@ func (t *txn) fitsStore(s *stream, a *account, size int64) message.Code {
 	}
 	left, shared := t.free()-size, t.shared()
 	loan, floor := int64(earlyLoan), int64(0)
-	if s.Late {
+	if s.Late && a == &s.Received { // below where the late sources stop, so that the service can answer them
+		loan, floor = lateLoan, shared/8
+	} else if s.Late {
 		loan, floor = lateLoan, shared/4
 	}
 	if left >= t.withoutLoan(s, a) || left >= floor && a.Borrowed+size <= min(loan, t.free()/loanPart) {
@@ -77,10 +79,14 @@ func (t *txn) keptFromService() int64 { return t.shared() * 3 / 8 }
 // answerable shortens a page to what a service has room to answer before it deletes any of it. If no reply fits, only deleting helps.
 func (t *txn) answerable(limit int) int {
 	const usualReply = 4 << 10
-	if fit := (t.free() - t.keptFromService()) / usualReply; fit > 0 && t.spaceIsShort() {
-		return int(min(int64(limit), fit))
+	room := t.free() - t.keptFromService()
+	if room < usualReply { // it must borrow, and all of a page may be one stream's
+		room = t.free() / loanPart
 	}
-	return limit
+	if room <= entryCost || !t.spaceIsShort() {
+		return limit
+	}
+	return int(min(int64(limit), max(1, room/usualReply)))
 }
 
 func (t *txn) hasRoom(size int64) bool {
