@@ -423,3 +423,19 @@ func TestACopyCountsNothingWhileItIsHeld(t *testing.T) {
 	m.runAll()
 	m.wantHeld(WentBack)
 }
+
+func TestAnEmptiedMachineRejoinsThoughAFirstPeerHasBeenRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "", "", "")
+	emptied := f.members[2]
+	f.stop(emptied)
+	moveAside(emptied.dir)
+	f.run(f.add(""))
+	f.run(f.add(""))
+	f.remove(f.members[1])
+	f.wantRemoved(f.members[1])
+	f.run(emptied)
+	f.eventually("it to take the map", func() bool { return !emptied.replicas.Chart().IsFirst() })
+	f.settle()
+	f.wantAllSaved()
+}

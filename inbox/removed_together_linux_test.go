@@ -145,3 +145,18 @@ func TestRemovedMachinesThatBootFromSnapshotsAreToldBeforeTheyServe(t *testing.T
 	}
 	f.wantToLearnOfRemoval(removed, false)
 }
+
+func TestRemovedMachinesAreStillToldAfterARestore(t *testing.T) {
+	t.Parallel()
+	f, removed := removedFleet(t)
+	present := f.members[3:]
+	var backup bytes.Buffer
+	(&movingInbox{rig: &rig{Inbox: f.Inbox, ctx: f.ctx, config: present[0].settings()}}).backUpTo(&backup)
+	f.stop(present...)
+	f.restoreBeside(present, backup.Bytes())
+	f.runAll(present)
+	for i := range removed {
+		removed[i].withoutTokens = false
+	}
+	f.wantToLearnOfRemoval(removed, false)
+}

@@ -289,7 +289,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	own.Memory, own.LogMemory, own.Tables, own.Reserve = c.budget().store, c.budget().logs, c.tables, int64(c.Reserve)
 	own.Settings, own.HealAfter = c.settings(), time.Duration(c.healAfter())
 	own.Name, own.NameKey = store.Name, store.NameKey()
-	own.BeginsEmpty, own.Restore, own.SharedKey = c.beginsEmpty, restore, c.peersKey
+	own.BeginsEmpty, own.Restore, own.SharedKey, own.Replaced = c.beginsEmpty, restore, c.peersKey, c.chartsAside()
 	c.Logger.Info("this machine is one of the inbox's peers", "peer", self+1, "of", len(chart.Members()))
 	if own.Contacts != nil {
 		c.Logger.Warn("peers has an address that is not one of the inbox's machines, which only `lanternpost inbox peer` changes")

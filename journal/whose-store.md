@@ -30,7 +30,7 @@ This also holds a lone store that replicas have replaced, replicas that a lone s
 
 **Give a spare a wholly new token.** `restore --alone` cannot tell a spare from a lost folder, whose services would be shut out. To accept the old token from a second file would have let it outlive the replacement of `api.token`. So the new token begins with the old one.
 
-**Let an empty machine remember its last store.** A machine that a restore has left out is emptied just so that it joins another. It now takes a map once two of its first peers that shared a shard offer it, since [a restore has reached one of those](bugs/every-copy-is-gone.md).
+**Let an empty machine remember its last store.** A machine that a restore has left out is emptied just so that it joins another. It now takes a map once two of its first peers that shared a shard offer it, since [a restore has reached one of those](bugs/every-copy-is-gone.md), or once [most of the map's machines](bugs/emptied-machine-is-shut-out.md) do.
 
 **Delete the old map when a grown folder arrives.** That covers only `grow`. `restore` and `grow` now write their first map into the folder, so unpacking that over an old folder replaces any other.
 

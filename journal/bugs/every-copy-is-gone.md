@@ -12,7 +12,7 @@ Every byte on the machine is the same in both, the anchors are the same files, a
 On Linux such a store is now held as a copy (`TestAnUpgradeHoldsOnlyACopyOfAnEarlierReleasesStore`). With each of the six releases' programs, `tar` and `cp -a` are held, and an upgrade in place is not.
 A copy without its times, as by `cp -r`, is held if every table was born at least two seconds after the time that Pebble's manifest gives for it (`TestAnEarlierReleasesCopyWithoutItsTimesIsHeld`).
 We had refused that, since it also holds a trial upgrade on a plain copy, and an original on a file server whose clock is ahead. That costs one `resume --latest`, and a hold is now chosen over a possible wrong answer. The first start reads the manifest twice.
-A store with no table, or only new ones, has no such date. But a copy's files are written one after another, and an original's log is still written after a younger file. So a store without any such pair is held too (`TestAnEarlierReleasesCopyIsHeldThoughNoTableDatesIt`).
+A store with no table, or only new ones, has no such date. But a copy's files are written one after another, and an original's log is still written after a younger file. So a store without any such pair, and [without an empty log](killed-store-is-held-as-a-copy.md), is held too (`TestAnEarlierReleasesCopyIsHeldThoughNoTableDatesIt`).
 Births are as coarse as the kernel's tick, so two files of one tick count as a pair only if they end further apart than a slow copy would take. A tool that copies in parallel and drops the times is still caught only by the tables.
 
 **When they part.** A source that was given a mark after the snapshot, shows that as it connects, and the inbox is then held. So does a service that has read a horizon since, until new messages have passed that place.
@@ -39,11 +39,12 @@ A third that only restarts now knows it from its token, and one whose power fail
 `inbox.Connect` no longer calls them. A machine now also calls the peers' port at the inbox's `address` as it starts, unless its map has that very name. If the address leads to a present machine, the three learn of their removal within a round trip, and of the later counts of syncs (`TestRemovedMachinesThatStartFromSnapshotsLearnOfThatAtTheInboxsAddress`).
 That left an address which has moved since their snapshots, or names one of them. But such machines must have their old addresses to find each other. So once two machines have been removed, one present machine calls those addresses each second.
 And a machine that has rebooted makes no link for 3 s, unless one calls it that has no such doubt. Without either part, `TestRemovedMachinesThatBootFromSnapshotsAreToldBeforeTheyServe` sees a write confirmed.
-It costs 3 s after a power cut of all machines, and up to a second after the first machine's own reboot. The calls never end, since a snapshot has no age limit, but an address that answers with another key is left until the caller restarts.
-If no packet passes between the removed and the present, or `peers.key` has been replaced since, all that the removed have and hear is as after a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`). Machines that come back with their memory do not wait, and can serve for the second until the call.
+It costs 3 s after a power cut of all machines, and up to a second after the first machine's own reboot. At first the calls never ended, since a snapshot has no age limit. But the address may pass to a stranger, and rarer calls would need a longer wait after each reboot.
+So the map dates each removal, and the calls end a week later (`TestARemovedMachineIsCalledOnlyForAWeek`), which makes about 600,000 to an address. One that answers with another key, or without TLS, is left until the caller restarts. A removal that an earlier release made, or whose map it has rewritten, has no date and gets no calls. They [outlast most restores](restore-forgets-removed-machines.md).
+If no packet passes between the removed and the present, as after that week, or `peers.key` has been replaced since, all that the removed have and hear is as after a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`). Machines that come back with their memory do not wait, and can serve for the second until the call.
 
 **Two stale maps.** An empty machine took a map that any two others offered, even two that had missed a restore. It now needs two that are among the `peers` of its own settings, at those addresses, and that began a shard together.
-A restore begins only with two replicas of each shard, so one of such a pair has been restored (`TestTwoMachinesThatMissedARestoreGiveAnEmptyOneNoMap`). The cost is that an empty machine without `peers.map` waits for a copy of that file, if no such pair is left.
+A restore begins only with two replicas of each shard, so one of such a pair has been restored (`TestTwoMachinesThatMissedARestoreGiveAnEmptyOneNoMap`). If no such pair is left, it [goes by most of the map's machines](emptied-machine-is-shut-out.md).
 
 **All pairs, checked again** by a model that had seen none of this code. The snapshots and the unseen two hold. The copy without its times does not.
 Pebble's manifest has the second in which each table was made. In a store of 81d37841 that equalled the table's birth, and in a copy by `cp -r` it was 7 s earlier. On a local disk both times come from one clock at one instant.
@@ -57,4 +58,4 @@ If only the store is lost, a list of replies elsewhere on the machine could name
 
 **The evidence has a limit.** After a return that nothing has noticed, a lost mark equals its successor once in 2^24, and that loss goes untold. No test shows that.
 
-**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and are cut off from the present ones, go back to snapshots, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.
+**What a user can still meet.** If all of an inbox's machines, or three that were removed from it and get no call from the present ones, go back to snapshots, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.

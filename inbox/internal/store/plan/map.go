@@ -44,6 +44,8 @@ type Machine struct {
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
 	State   State  `json:"state"`
+	// RemovedAt is in Unix seconds. An earlier release leaves it out.
+	RemovedAt int64 `json:"removed_at,omitzero"`
 }
 
 // State is how far a machine has come. It only moves forward.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica/core"
@@ -106,6 +107,6 @@ func (h *Host) Successor(ctx context.Context, old Chart, changed plan.Map) (Char
 			return old, &NotLeaderError{-1}
 		}
 	}
-	old.Map = changed
+	old.Map = dateRemovals(old.Map, changed, time.Now())
 	return old, nil
 }

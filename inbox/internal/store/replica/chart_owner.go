@@ -89,25 +89,10 @@ func (c Chart) hasPlaceFor(group int, replica core.Identity) bool {
 	return group < len(c.Disks) && len(replica.Drawn()) > 0 && !replica.Excludes(core.Identity{Bound: true, Origin: replica.Origin, Founders: c.Disks[group]})
 }
 
-// removedTogether returns the numbers of removed machines by their addresses, unless those have been used again. One alone could do nothing.
-func (c Chart) removedTogether() map[string]int {
-	removed := map[string]int{}
-	for number, machine := range c.Machines {
-		if _, used := c.Find(machine.Address); !used {
-			removed[machine.Address] = number
-		}
-	}
-	if len(removed) < 2 {
-		return nil
-	}
-	return removed
-}
-
 // fromFirstShard stands for a machine's number where a chart was read from the store itself.
 const fromFirstShard = -1
 
-// belongs reports whether a chart is that of this machine's store. A machine that holds nothing waits until two that began a shard
-// under its own settings offer the same store's, since a restore can leave out one of those and any other machine. Its caller holds h.learning.
+// belongs reports whether a chart is that of this machine's store. A machine that holds nothing goes by the others' offers. Its caller holds h.learning.
 func (h *Host) belongs(theirs Chart, from int) bool {
 	own := h.Chart()
 	if theirs.terms() != own.terms() || len(theirs.Machines) <= h.config.Self && theirs.Version >= own.Version {
@@ -117,14 +102,28 @@ func (h *Host) belongs(theirs Chart, from int) bool {
 	} else if shown, refuted := h.holdings().Judge(theirs); shown || refuted || from == fromFirstShard {
 		return !refuted
 	}
-	if from >= min(own.Founders, len(theirs.Machines)) || theirs.Machines[from].Address != own.Machines[from].Address {
-		return false
-	}
 	h.offers[from] = &theirs
-	agrees := func(other int) bool {
-		return other != from && h.offers[other] != nil && h.offers[other].NamesSameStore(theirs)
-	}
+	return h.firstPeersOffer(own, theirs) || h.mostMachinesOffer(own, theirs)
+}
+
+func (h *Host) isOfferedBy(machine int, c Chart) bool {
+	return h.offers[machine] != nil && h.offers[machine].NamesSameStore(c)
+}
+
+// firstPeersOffer wants two that began a shard under this machine's own settings, since a restore can leave out one of those and any other machine.
+func (h *Host) firstPeersOffer(own, theirs Chart) bool {
 	return slices.ContainsFunc(own.First, func(seats plan.Seats) bool {
-		return slices.Contains(seats[:], from) && slices.ContainsFunc(seats[:], agrees)
+		return len(slices.DeleteFunc(seats[:], func(peer int) bool { return !h.isOfferedBy(peer, theirs) || !own.placesAlike(*h.offers[peer], peer) })) > 1
 	})
+}
+
+// mostMachinesOffer is for a store whose first peers have gone. Most of its machines run, and nothing here says that it has been replaced.
+func (h *Host) mostMachinesOffer(own, theirs Chart) bool {
+	offering := slices.DeleteFunc(theirs.Members(), func(machine int) bool { return !h.isOfferedBy(machine, theirs) })
+	beganAlike := !slices.ContainsFunc(own.Members(), func(peer int) bool { return !own.placesAlike(theirs, peer) })
+	return 2*len(offering) > len(theirs.Members()) && beganAlike && !h.isOfReplacedStore(theirs)
+}
+
+func (c Chart) placesAlike(other Chart, machine int) bool {
+	return machine < min(len(c.Machines), len(other.Machines)) && c.Machines[machine].Address == other.Machines[machine].Address
 }

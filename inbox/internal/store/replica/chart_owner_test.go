@@ -2,7 +2,9 @@ package replica
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +26,57 @@ func TestAMachineThatHoldsNothingTakesAMapOnlyFromTwoOfItsFirstPeers(t *testing.
 			t.Errorf("after offer %d it has version %d", i, h.Map().Version)
 		}
 	}
+}
+
+func TestAMachineThatHoldsNothingTakesAMapFromMostOfItsMachines(t *testing.T) {
+	chart := later(4, 7)
+	chart.Map = testkit.Must(chart.Add("e:1", ""))
+	elsewhere := chart
+	elsewhere.Machines = slices.Clone(chart.Machines)
+	elsewhere.Machines[0].Address = "left-out:1"
+	for name, test := range map[string]struct {
+		chart    Chart
+		from     []int
+		replaced []Chart
+		taken    bool
+	}{
+		"three of five":          {chart, []int{1, 3, 4}, nil, true},
+		"two of five":            {chart, []int{3, 4, 4}, nil, false},
+		"it has another address": {elsewhere, []int{1, 3, 4}, nil, false},
+		"it was set aside":       {chart, []int{1, 3, 4}, []Chart{later(2, 7)}, false},
+	} {
+		h := listener(Config{Chart: firstChart, Files: vfs.NewMem(), Replaced: test.replaced})
+		for _, from := range test.from {
+			h.hear(testkit.Must(json.Marshal(gossip{From: from, Chart: test.chart.Encode()})))
+		}
+		if h.Chart().IsFirst() == test.taken {
+			t.Errorf("%s: it has version %d", name, h.Map().Version)
+		}
+	}
+}
+
+func TestARemovedMachineIsCalledOnlyForAWeek(t *testing.T) {
+	chart, first := later(4, 7), time.Unix(2e9, 0).UTC()
+	chart.Map = testkit.Must(chart.Add("e:1", ""))
+	remove := func(number int, at time.Time) {
+		changed := chart.Map
+		changed.Machines = slices.Clone(changed.Machines)
+		changed.Machines[number].State = plan.Removed
+		chart.Map = dateRemovals(chart.Map, changed, at)
+		chart = testkit.Must(ParseChart(chart.Encode()))
+	}
+	wantCalls := func(days, want int) {
+		h := listener(Config{Chart: chart, Files: vfs.NewMem()})
+		if got := len(h.removalNotices(first.AddDate(0, 0, days))); got != want {
+			t.Errorf("after %d days it calls %d addresses, want %d", days, got, want)
+		}
+	}
+	remove(3, first)
+	wantCalls(0, 0)
+	remove(4, first.Add(24*time.Hour))
+	wantCalls(6, 2)
+	wantCalls(7, 1)
+	wantCalls(8, 0)
 }
 
 func TestReplicasShowWhoseAMapIs(t *testing.T) {

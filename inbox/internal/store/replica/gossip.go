@@ -60,6 +60,7 @@ type gossip struct {
 	Chart   json.RawMessage     `json:",omitzero"` // unless it is the first
 	Notices map[int]core.Notice `json:",omitzero"`
 	Syncs   []uint64            `json:",omitzero"`
+	Last    bool                `json:",omitzero"` // the chart's store has been replaced, so no news of its seats will follow
 
 	Settings map[int]mesh.Settings `json:",omitzero"`
 	Format   uint8                 `json:",omitzero"` // the seventh release tells none
@@ -182,6 +183,8 @@ func (h *Host) hear(encoded []byte) bool {
 	}
 	if !h.learn(chart, told) {
 		return false
+	} else if told.Last {
+		h.heardLast.Store(true)
 	} else if told.From != h.config.Self {
 		h.places[told.From].Store(&told.Place)
 	}

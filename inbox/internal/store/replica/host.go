@@ -54,6 +54,7 @@ type Config struct {
 	Contacts  []string // as in mesh.Config
 	Published string   // likewise
 	Rebooted  bool     // likewise
+	Replaced  []Chart  // the last charts of stores that have been in this one's place
 	Identity  *keys.Identity
 	Listener  net.Listener // for the other machines; the host closes it
 	// Deafness, if set, returns why the Listener does not listen at this machine's address.
@@ -96,6 +97,7 @@ type Host struct {
 	close     func() error
 	linked    context.Context
 	startedAt time.Time
+	heardLast atomic.Bool // see gossip.Last
 
 	learning sync.Mutex               // held to replace known
 	offers   [mesh.MaxMachines]*Chart // each machine's last, while this one cannot judge it; learning guards them
@@ -178,7 +180,7 @@ func (h *Host) makeMesh() (err error) {
 	h.mesh, err = mesh.New(mesh.Config{
 		Self: c.Self, Identity: c.Identity, Listener: c.Listener, Contacts: c.Contacts, Published: c.Published, Claimed: c.Claimed, SharedKey: c.SharedKey,
 		Terms: c.Chart.terms(), Introduce: h.introduce, Meet: h.hear, OnPublished: h.hearPublished, Settings: c.Settings, OnSettings: h.takeSettings, Receive: h.receive,
-		Rebooted: c.Rebooted, Removed: func() map[string]int { return h.Chart().removedTogether() },
+		Rebooted: c.Rebooted, Removed: func() []mesh.Notice { return h.removalNotices(time.Now()) },
 		OnLink: func(machine int) { h.mesh.Send(machine, gossipChannel, h.introduce()) }, // it may have learned more since
 		OnWrongKey: func() {
 			warnings.Do(func() { c.Logger.Warn("a machine on the peers' port has another peers.key", "remedy", shareKey) })

@@ -209,7 +209,7 @@ func (h *Host) awaitRemoval(ctx context.Context) error {
 			return nil
 		}
 	}
-	for began := time.Now(); len(h.opened()) > 0 && time.Since(began) < farewellTime; {
+	for began := time.Now(); len(h.opened()) > 0 && !h.heardLast.Load() && time.Since(began) < farewellTime; {
 		if !pause.For(ctx, core.Tick) {
 			return nil
 		}

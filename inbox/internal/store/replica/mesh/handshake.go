@@ -47,6 +47,10 @@ func (m *Mesh) introduce(mine hello) []byte {
 	if mine.To != unintroduced {
 		introduction = m.Introduce()
 	}
+	return greeting(mine, introduction)
+}
+
+func greeting(mine hello, introduction []byte) []byte {
 	mine.Size = uint32(len(introduction))
 	b, _ := binary.Append(nil, binary.BigEndian, mine) // its size is fixed
 	return append(b, introduction...)
@@ -97,6 +101,11 @@ func (m *Mesh) judge(machine int, theirs hello, introduction []byte) error {
 
 // dial returns the other end's hello, on a connection that lasts until ctx ends.
 func (m *Mesh) dial(ctx context.Context, address string, mine hello) (raw *socket, secured net.Conn, theirs hello, introduction []byte, err error) {
+	return m.greet(ctx, address, func() []byte { return m.introduce(mine) })
+}
+
+// greet is dial with any first words.
+func (m *Mesh) greet(ctx context.Context, address string, words func() []byte) (raw *socket, secured net.Conn, theirs hello, introduction []byte, err error) {
 	conn, err := (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, nil, theirs, nil, err
@@ -105,7 +114,7 @@ func (m *Mesh) dial(ctx context.Context, address string, mine hello) (raw *socke
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	_ = raw.SetDeadline(time.Now().Add(openTimeout))
 	secured = tls.Client(raw, m.credentials.Load().tls)
-	if _, err = secured.Write(m.introduce(mine)); err == nil {
+	if _, err = secured.Write(words()); err == nil {
 		theirs, introduction, err = readHello(secured)
 	}
 	return raw, secured, theirs, introduction, err

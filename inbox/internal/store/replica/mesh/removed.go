@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"sync"
 	"time"
@@ -10,7 +11,15 @@ import (
 )
 
 // Machines that were removed, and then start from old disks, know only each other and could form a mesh of their own.
-// So the present ones keep calling them, and a machine that has rebooted waits for such a call before it makes any link.
+// So the present ones call them for a time, and a machine that has rebooted waits for such a call before it makes any link.
+
+// Notice is a call to such a machine.
+type Notice struct {
+	Address      string
+	From, To     int
+	Terms        [32]byte
+	Introduction []byte
+}
 
 // rebootPause leaves time for two such calls.
 const rebootPause = 3 * knockPause
@@ -42,15 +51,17 @@ func (m *Mesh) tellRemoved(ctx context.Context) {
 		if !m.isFirstInReach() {
 			continue
 		}
-		for address, machine := range m.Removed() {
-			if _, given := strangers.Load(address); given {
+		for _, notice := range m.Removed() {
+			if _, given := strangers.Load(notice.Address); given {
 				continue
 			}
 			calls.Go(func() {
 				call, hangUp := context.WithCancel(ctx)
 				defer hangUp()
-				if _, _, _, _, err := m.dial(call, address, m.helloTo(machine)); errors.Is(err, ErrWrongKey) {
-					strangers.Store(address, true)
+				mine := hello{From: uint16(notice.From), To: uint16(notice.To), Terms: notice.Terms, Settings: m.Settings}
+				_, _, _, _, err := m.greet(call, notice.Address, func() []byte { return greeting(mine, notice.Introduction) })
+				if _, notTLS := errors.AsType[tls.RecordHeaderError](err); notTLS || errors.Is(err, ErrWrongKey) {
+					strangers.Store(notice.Address, true)
 				}
 			})
 		}
