@@ -56,3 +56,17 @@ func TestAnExitIsNotToldThatTheEntryIsShortOfCPU(t *testing.T) {
 		t.Errorf("%d cells are unacknowledged; the exit knows: %v", p.to.Unacknowledged(), p.to.waitsForCPU())
 	}
 }
+
+func TestAConversationKeepsToItsWindowInALongJamWhateverTheCPU(t *testing.T) {
+	p := newPath()
+	p.from.Converses, p.from.FirstHop = true, hop(true)
+	for step := range 1200 {
+		queue := min(time.Duration(step)*25*ms, 10*time.Second)
+		p.queues = [split.Legs]time.Duration{queue, queue, queue, queue}
+		if p.from.Drained() {
+			p.from.Write(p.now, make([]byte, 800))
+		}
+		p.run(50 * ms)
+	}
+	within(t, "the cells on their way", p.from.send.inNetwork(), 0, 10)
+}
