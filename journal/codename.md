@@ -22,7 +22,7 @@ None of these was built. They lost on the reasoning given.
 | | A second, stateless client on `message.Stream` | It would repeat the outbox, stopping, losses and revocation. A storage interface with two forms took about 300 lines. |
 | | A sealed state at the inbox | A restore takes it back along with the messages, so it would show no more losses. Two computers would race for it. |
 | Replies | Take them when shown | `erase`, or a reporter's Delete, would then remove the only copy. The cost is that reporters never see "Received" from a codename. |
-| A send that was cut short | Name each letter by its content | Sending it again would double nothing. But a second "yes" would be called saved and never reach the reporter, and whoever has the words could test guesses at deleted letters. The page counts what has arrived instead, and an unfinished letter [leaves its key at the inbox](bugs/codename-repeats-a-half-sent-letter.md). |
+| A send that was cut short | Name each letter by its content | Sending it again would double nothing. But a second "yes" would be called saved and never reach the reporter, and whoever has the words could test guesses at deleted letters. The page counts what has arrived instead. |
 | Wrong words | A checksum | Seven words have 0.4 bits to spare, and a checksum cannot tell that the newsroom is another. |
 | | Connect, and look whether the stream is empty | Each mistake would begin a stream, and use up a free one. |
 | | Show an unknown mark, which begins nothing | Each return would count as a claim of loss in the operator's metrics. |

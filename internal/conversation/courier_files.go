@@ -75,7 +75,7 @@ func (c *Courier) sendFiles(ctx context.Context, letters []*Sending, losses uint
 		}
 		count := 1
 		if end == saved {
-			err = c.recordFiles(ctx, l, files[saved:], had[saved:][:1])
+			err = c.recordFiles(l, files[saved:], had[saved:][:1])
 		} else {
 			count, err = c.upload(ctx, l, letters, files[saved:], uploads[saved:end])
 		}
@@ -120,7 +120,7 @@ func (c *Courier) upload(ctx context.Context, l SendLine, letters []*Sending, fi
 		_, err := l.Stream().AttachAll(ctx, uploads, func(items []message.Item) {
 			if unrecorded != nil {
 				return
-			} else if unrecorded = c.recordFiles(ctx, l, files[recorded:], items); unrecorded != nil {
+			} else if unrecorded = c.recordFiles(l, files[recorded:], items); unrecorded != nil {
 				stop()
 			} else {
 				recorded += len(items)
@@ -133,7 +133,7 @@ func (c *Courier) upload(ctx context.Context, l SendLine, letters []*Sending, fi
 
 // recordFiles says that the first few of files are saved, once the conversation's file shows it.
 // One that has changed gets no number, nor do those behind it. It may have been read long before its receipt.
-func (c *Courier) recordFiles(ctx context.Context, l SendLine, files []enclosed, saved []message.Item) error {
+func (c *Courier) recordFiles(l SendLine, files []enclosed, saved []message.Item) error {
 	var changed error
 	files = files[:len(saved)]
 	if at := slices.IndexFunc(files, func(file enclosed) bool { changed = file.Unchanged(); return changed != nil }); at >= 0 {
@@ -161,11 +161,6 @@ func (c *Courier) recordFiles(ctx context.Context, l SendLine, files []enclosed,
 		file := files[i]
 		if saved[i].Number <= had {
 			c.noteRepeat(file.letter)
-		}
-		if file.isLast {
-			if err = c.eraseMemo(ctx, l, file.letter); err != nil {
-				break
-			}
 		}
 		if err = c.tell(Saved{Letter: file.letter.Letter(), File: numbers[i], Name: file.Name, Size: file.Size}); err == nil && file.isLast {
 			whole = append(whole, file.letter)

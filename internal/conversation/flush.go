@@ -220,8 +220,6 @@ func (f *flush) sendRow(ctx context.Context, c *Courier, mayWait bool) (sent int
 	}
 	if err := f.tellStored(c); err != nil {
 		return 0, err
-	} else if err := c.settleKeys(ctx); err != nil {
-		return 0, err
 	}
 	row, err := f.openRow(c.File, mayWait)
 	if row == nil {

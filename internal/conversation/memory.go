@@ -34,11 +34,10 @@ type memory struct {
 	copies     map[string]*pages
 	room       int64                   // left for copies
 	offered    map[string]message.File // by their replies' IDs
-	memos      memos
 }
 
 func newMemory() *memory {
-	return &memory{held: map[string]chan struct{}{}, copies: map[string]*pages{}, room: MostInMemory + packingRoom, offered: map[string]message.File{}, memos: memos{map[string]string{}, map[string]string{}}}
+	return &memory{held: map[string]chan struct{}{}, copies: map[string]*pages{}, room: MostInMemory + packingRoom, offered: map[string]message.File{}}
 }
 
 func (m *memory) locked(do func()) {

@@ -214,7 +214,7 @@ func (f *File) OpenLetter(id string) (*Sending, error) {
 	if letter.text == nil && letter.files == nil { // only a stream's unsent message can be empty
 		letter.text, letter.words = []byte{}, []byte{}
 	}
-	s := &Sending{Text: letter.text, Words: letter.words, For: letter.reporter, Files: letter.files, file: f, key: f.keyOfLetter(id, f.digestOfKey(cmp.Or(letter.key, id))), queued: r, readers: letter.readers}
+	s := &Sending{Text: letter.text, Words: letter.words, For: letter.reporter, Files: letter.files, file: f, key: f.digestOfKey(cmp.Or(letter.key, id)), queued: r, readers: letter.readers}
 	if letter.key == "" { // an earlier release has queued it, and has named its envelopes
 		s.nameParts(nil)
 	} else {

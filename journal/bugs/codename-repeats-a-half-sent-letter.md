@@ -1,24 +1,21 @@
-# What a codename sent again of a half-sent letter arrived twice
+# What a codename sends again of a half-sent letter arrives twice
 
-Status: fixed
+Status: open
 
 **Found by** the model that designed [codenames](../codename.md).
 
-**How it showed.** A codename's program ended with a letter half sent. On its return the source wrote all of it again, and the parts that had arrived came twice.
+**How it shows.** A codename's program ends with a letter half sent. On its return the source writes all of it again, and the parts that had arrived come twice. The page's counts show how much had arrived.
 
-**Cause.** The letter's key is random, and ended with the program.
+**Cause.** The letter's key is random, and ends with the program.
 
-**Fix.** Before a letter with files leaves, its key goes to the inbox as a *memo*, which is erased before the last receipt is shown. A later letter with the same files and readers takes that key, so only what is missing arrives. A text that is retyped differently is new.
-A memo is the hash of the first piece of an upload that never ends. The source chooses that hash and gets it back on request, so the inbox needed no change.
+**Considered, and not built.** A key that follows from the content, and from how often that has arrived whole, would finish a half-sent letter and still deliver a second "yes".
+But a returning source has only its words and the content, so whoever learns the words could do the same, and so confirm for good that the source has sent a given document. Today the words show no letter.
+A tag that follows from the content, by which reporters know the repeat, would leave it twice in the inbox, and give both to an unsealed service.
 
-| Other option | Why not |
-| --- | --- |
-| A key that follows from the content, and from how often that has arrived whole | Whoever learns the words could confirm for good that the source has sent a given document. |
-| A tag that follows from the content, by which reporters know the repeat | The inbox would still hold it twice, an unsealed service would get both, and a letter that is meant to come twice would not show as new. |
-| One memo for each set of files | An expired upload leaves a record of its ID, which would confirm a guess at those files. So there are 16 slots. |
+**Built, and taken out.** A letter with files left its key at the inbox as a *memo*, which was the hash of the first piece of an upload that never ends. A later letter with the same files and readers took that key, and the last receipt erased the memo.
+That cost four round trips a letter, and let the words confirm a guess at an unfinished one for a week. It also [called a file saved that was not](borrowed-key-swallows-a-file.md), and [doubled a letter under one key](borrowed-key-doubles-a-letter.md).
+Equal files do not show that two letters are one, so only the source can say that. The page would have to ask.
 
-**Cost.** A codename's letter with files waits three more round trips before its text, and one before "Saved". Two of those may each need a new connection. For the seven days of a paused upload, whoever has the words can test guesses at an unfinished letter.
+**What to do.** Send only the parts that the page's counts show to be missing. A caller of the API can repeat its letter under the same `key`.
 
-**Limits.** The parts come twice, as under any [new key](new-key-is-a-new-letter.md), once the memo is gone: after seven days, at an inbox that is short of room or of an earlier release, or after a reporter's Delete. So they do if the files or the reporters differ, and for one of two unfinished letters that share a slot.
-
-**Test.** `TestACodenameFinishesAHalfSentLetter`. It replaces a test whose first letter had no file, and so could not be told from a whole one.
+**Test.** `TestKnownBugACodenameRepeatsAHalfSentLetter`
