@@ -85,6 +85,8 @@ type Saved struct {
 	Message, File uint64 // one of the two is zero
 	Name          string // a file's
 	Size          int64  // likewise
+	// Warning has sentences for the user, if the inbox already had this part and no present reporter may be able to open that copy. OnNotice gets them too.
+	Warning string
 }
 
 // Progress is how many bytes of a file are across.

@@ -55,6 +55,7 @@ type Saved struct {
 	Message, File uint64
 	Name          string
 	Size          int64
+	Warning       string
 }
 
 // Courier is one call that delivers letters.
@@ -161,7 +162,7 @@ func (c *Courier) sendTexts(ctx context.Context, letters []*Sending) (int, error
 				c.Notice("The inbox already had this text under this key, so it was not delivered again.")
 			}
 			if saved[i].place != receipt.Message {
-				c.noteRepeat(letters[i])
+				receipt.Warning = c.noteRepeat(letters[i])
 			}
 			err = c.tell(receipt)
 		}
@@ -256,10 +257,11 @@ func (c *Courier) recordTexts(l SendLine, letters []*Sending, saved []textReceip
 }
 
 func (c *Courier) tell(saved Saved) error {
-	if c.told[saved] {
+	part := saved
+	if part.Warning = ""; c.told[part] {
 		return nil
 	} else if c.told != nil {
-		c.told[saved] = true
+		c.told[part] = true
 	}
 	return c.TellSaved(saved)
 }

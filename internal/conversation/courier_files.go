@@ -159,10 +159,11 @@ func (c *Courier) recordFiles(l SendLine, files []enclosed, saved []message.Item
 	var whole []*Sending
 	for i := 0; i < len(files) && err == nil; i++ {
 		file := files[i]
+		receipt := Saved{Letter: file.letter.Letter(), File: numbers[i], Name: file.Name, Size: file.Size}
 		if saved[i].Number <= had {
-			c.noteRepeat(file.letter)
+			receipt.Warning = c.noteRepeat(file.letter)
 		}
-		if err = c.tell(Saved{Letter: file.letter.Letter(), File: numbers[i], Name: file.Name, Size: file.Size}); err == nil && file.isLast {
+		if err = c.tell(receipt); err == nil && file.isLast {
 			whole = append(whole, file.letter)
 		}
 	}

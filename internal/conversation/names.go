@@ -154,12 +154,18 @@ func (s *Sending) mayHaveLostItsReaders() bool {
 	return s.file.naming.Generation != ""
 }
 
-// noteRepeat follows the receipt of a part that the inbox had had before.
-func (c *Courier) noteRepeat(letter *Sending) {
-	if letter.mayHaveLostItsReaders() && !c.toldOrphan {
+const warningOnRepeat = "Warning: the inbox already had some of this letter under this key, and that may be sealed only for keys which the newsroom has since given up. " +
+	"To be sure that the present reporters get it, send it under a new key."
+
+// noteRepeat follows the receipt of a part that the inbox had had before, and returns any warning for that.
+func (c *Courier) noteRepeat(letter *Sending) string {
+	if !letter.mayHaveLostItsReaders() {
+		return ""
+	} else if !c.toldOrphan {
 		c.toldOrphan = true
-		c.Notice("Warning: the inbox already had some of this letter under this key, and that may be sealed only for keys which the newsroom has since given up. To be sure that the present reporters get it, send it under a new key.")
+		c.Notice(warningOnRepeat)
 	}
+	return warningOnRepeat
 }
 
 func (c *Conversation) lastEarlierReaders() (last seal.Cards) {

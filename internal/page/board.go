@@ -82,6 +82,7 @@ type entry struct {
 	For     string   `json:"for,omitzero"`
 	Readers []string `json:"readers,omitempty"`
 	Message uint64   `json:"message,omitzero"` // the number on the text's receipt
+	Warning string   `json:"warning,omitzero"` // that a repeat may have no reader left
 
 	Body      []byte    `json:"body,omitzero"` // if the text is not UTF-8
 	From      string    `json:"from,omitzero"`

@@ -267,6 +267,9 @@ func (e *entry) hasFile(number uint64) bool {
 
 // number gives a part the number on its receipt, which may have come before.
 func (e *entry) number(saved lanternpost.Saved) {
+	if isNew := saved.File == 0 && e.Message == 0 || saved.File != 0 && !e.hasFile(saved.File); isNew && saved.Warning != "" {
+		e.Warning = saved.Warning
+	}
 	if saved.File == 0 {
 		e.Message = saved.Message
 	} else if i := slices.Index(e.Files, file{Name: saved.Name, Size: saved.Size}); i >= 0 && !e.hasFile(saved.File) {

@@ -133,14 +133,17 @@ func formOf(parts ...string) string {
 	return start + strings.Join(parts, "\r\n"+start) + "\r\n--between--"
 }
 
+func kindOf(body string) string {
+	if strings.HasPrefix(body, "-") {
+		return formType
+	}
+	return "application/json"
+}
+
 // call returns the answer as an entry, in case it is one.
 func (n *newsroom) call(want int, line, body string) (e entry) {
 	n.Helper()
-	kind := "application/json"
-	if strings.HasPrefix(body, "-") {
-		kind = formType
-	}
-	if status, answer := n.request(line, strings.NewReader(body), "Content-Type", kind); status != want || json.Unmarshal(answer, &e) != nil {
+	if status, answer := n.request(line, strings.NewReader(body), "Content-Type", kindOf(body)); status != want || json.Unmarshal(answer, &e) != nil {
 		n.Errorf("%s with %.300q gave %d %.300s, want %d", line, body, status, answer, want)
 	}
 	return e

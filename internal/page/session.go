@@ -47,6 +47,9 @@ var (
 const adviceOnFormerKey = "the first waiting message is sealed for a key that the newsroom has revoked, so it can never be sent, and it holds up any later ones. " +
 	"Press “Stop sending” on it, and then “Write it again”"
 
+// adviceOnNoReader is also read by callers of the API, who choose their own keys.
+const adviceOnNoReader = adviceOnFormerKey + ". That sends it under a new key, which it needs, since no present reporter can open what is saved of it"
+
 // adviceOnOverdue goes with the state's reporter_news.
 const adviceOnOverdue = "your messages are held back, since the newsroom has not confirmed its reporters in time. They leave once it has, or you agree to send them all the same"
 
@@ -231,7 +234,9 @@ func (s *session) report(work string, err error) {
 		s.board.set(func(v *view) { v.Overdue = overdue })
 	}
 	ownTurn := work == s.receiving.name && errors.Is(err, lanternpost.ErrConversationBusy) && s.board.hasUnread() // a fetch has it
-	if errors.Is(err, conversation.ErrFormerKey) {
+	if errors.Is(err, conversation.ErrNoReaderLeft) {
+		words = adviceOnNoReader
+	} else if errors.Is(err, conversation.ErrFormerKey) {
 		words = adviceOnFormerKey
 	} else if overdue {
 		words = adviceOnOverdue

@@ -208,15 +208,16 @@ const meter = () => element("label", "meter soft", element("span", ""), element(
 function letterParts(letter) {
   const queued = letter.status === "queued", numbered = (thing, number) => number && element("span", "soft", `${thing} ${number}`);
   const forAll = !letter.readers || String(letter.readers) === String(state.reporters);
-  const readers = letter.for ?? (forAll ? state.reporters.length > 1 && "all the reporters" : list(letter.readers));
+  const readers = !letter.warning && (letter.for ?? (forAll ? state.reporters.length > 1 && "all the reporters" : list(letter.readers)));
   return [
     element("h2", "row", element("span", "", readers ? `You, to ${readers}` : "You"), numbered("message", letter.message)),
     words(letter.text),
     letter.files && element("ul", "files", ...letter.files.map(file => fileRow(file, numbered("file", file.number)))),
     queued && meter(),
     element("p", "status", statuses[letter.status]),
+    letter.warning && element("p", "note warning", letter.warning),
     queued && button("Stop sending", () => tell("DELETE", "letters/" + letter.letter), "quiet"),
-    !queued && letter.status !== "saved" && button("Write it again", () => rewrite(letter)),
+    !queued && (letter.status !== "saved" || letter.warning) && button("Write it again", () => rewrite(letter)),
   ];
 }
 
