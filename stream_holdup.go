@@ -133,7 +133,7 @@ func awaitedBy(headway message.Headway) Awaited {
 		return AwaitsCircuit
 	case refusal == message.ErrBusy || refusal == message.ErrCrowded || refusal == message.ErrWork:
 		return AwaitsRoom
-	case headway.Need == message.NeedsReceipt:
+	case headway.Need == message.NeedsReceipt || refusal == message.ErrMasthead:
 		return AwaitsReceipt
 	case headway.Need == message.NeedsReply:
 		return AwaitsReply

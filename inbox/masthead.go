@@ -162,7 +162,7 @@ func (g *guardedFrames) Read(p []byte) (int, error) {
 	n, err := g.Reader.Read(p)
 	if latest := g.masthead.copy.Load(); n > 0 && latest != nil && latest.serial > g.serial {
 		g.serial = math.MaxUint64
-		return 0, message.ErrBusy
+		return 0, message.ErrMasthead
 	}
 	return n, err
 }

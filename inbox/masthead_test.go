@@ -2,9 +2,16 @@ package inbox
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
 )
@@ -26,6 +33,26 @@ func TestEveryPeerLearnsOfAMasthead(t *testing.T) {
 			return held.serial == uint64(signed.Serial) && string(held.frames[0].Payload) == signed.Text()
 		})
 	}
+}
+
+func TestARenewedMastheadIsNotCalledALackOfRoom(t *testing.T) {
+	t.Parallel()
+	r, key, cards := newRig(t, onDisk(vfs.NewMem()), Config{}), seal.NewNewsroomKey(), seal.Cards{must(seal.NewKey("alice")).Card()}
+	first := must(key.Sign(cards, seal.Stamp{}, time.Now(), time.Hour))
+	renewed := must(key.Sign(cards, first.Stamp, time.Now(), time.Hour))
+	check(r.SetMasthead(r.ctx, renewed.Text()))
+	var heeded atomic.Uint64
+	heeded.Store(uint64(first.Serial))
+	watch := &message.MastheadWatch{OnText: func([]byte) {}, OnCurrent: func() {}, Heeded: heeded.Load}
+	source := message.OpenAt(r.ctx, r.newState(), message.Route{Dial: func(ctx context.Context, _ string) (net.Conn, error) { return r.dial(ctx) }, Masthead: watch})
+	defer source.Close()
+	must(source.Send(r.ctx, []byte("tip")))
+	testkit.Eventually(t, "it is refused", func() bool { return errors.As(source.Headway().Problem, new(message.Code)) })
+	if busy := r.metrics.refusals[message.ErrBusy].Load(); busy > 0 {
+		t.Error("the inbox has called itself busy")
+	}
+	heeded.Store(uint64(renewed.Serial))
+	check(source.Flush(r.ctx))
 }
 
 func TestARestoreForgetsNoMasthead(t *testing.T) {

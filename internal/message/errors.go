@@ -30,16 +30,17 @@ const (
 	ErrFenced
 	ErrDamaged
 	ErrStranger
+	ErrMasthead // only answers a hello with tagReaders, whose source knows it
 
 	// LastCode is the highest that this version knows.
-	LastCode = ErrStranger
+	LastCode = ErrMasthead
 	// firstTemporary starts the codes that later versions may add, and after which a source tries again.
 	firstTemporary Code = 128
 )
 
 // Temporary reports whether a source tries again by itself after this refusal.
 func (c Code) Temporary() bool {
-	return c == ErrBusy || c == ErrCrowded || c == ErrWork || c == ErrMoved || c == ErrRecall || c == ErrStale || c == ErrFenced || c >= firstTemporary
+	return c == ErrBusy || c == ErrCrowded || c == ErrWork || c == ErrMoved || c == ErrRecall || c == ErrStale || c == ErrFenced || c == ErrMasthead || c >= firstTemporary
 }
 
 var codes = map[Code]struct{ name, text string }{
@@ -63,6 +64,7 @@ var codes = map[Code]struct{ name, text string }{
 	ErrFenced:    {"fenced", "the inbox has refused this before, and asks whether it is being sent anew"},
 	ErrDamaged:   {"damaged", "the inbox's copy of the file is damaged"},
 	ErrStranger:  {"stranger", "the inbox has never had this stream"},
+	ErrMasthead:  {"masthead", "the inbox has a later list of reporters, which the source must check first"},
 }
 
 // Is lets ErrForgotten pass for ErrForked, since a source goes on from both in the same way.

@@ -23,7 +23,7 @@ func (s *Stream) Status() (_ Status, changed <-chan struct{}) {
 	}
 	if s.sleepy() {
 		return Status{Asleep: true}, s.changes()
-	} else if errors.Is(s.trouble, errSlept) || errors.Is(s.trouble, ErrMoved) {
+	} else if errors.Is(s.trouble, errSlept) || errors.Is(s.trouble, ErrMoved) || errors.Is(s.trouble, ErrMasthead) {
 		return Status{}, s.changes() // nothing has failed
 	}
 	return Status{Connected: s.welcome != nil && s.trouble == nil, Problem: s.trouble}, s.changes()
