@@ -11,14 +11,15 @@ import (
 
 const (
 	// There are at least leastPlaces, and one for each ampleCells a second that the holders move.
-	leastPlaces, ampleCells = 4, 200
+	leastPlaces, ampleCells = 4, 100
 	// Beyond those they shrink by a part a second while the CPU limits bulk. While it does not, they grow by
 	// a part and by a number, so holders who are slow or idle keep nobody waiting.
 	shrinkPart, growPart, growPlaces = 0.3, 0.5, 10
 	// Holders go back in line if they are this many times too many.
 	overrun = 1.5
 	// Those in line share a part of the node's bulk equally. So whoever holds the turns, nobody is far slower than without them.
-	linePart = 1.0 / 8
+	// Where users are known, none can hold them, and a smaller part does.
+	linePart, knownLinePart = 1.0 / 8, 1.0 / 32
 	// Conversations gather for chatGap times chat's part of the node's bytes, and for longestGap at most.
 	// A short rush must not slow them, so the gap is at most one part in gapRamp of the time for which a line has stood.
 	chatGap, longestGap, gapRamp = 3 * time.Second, 1500 * time.Millisecond, 8
@@ -74,8 +75,12 @@ func (p *places) hasRoomFor(busy int) bool { return float64(busy) < p.count }
 func (p *places) overrunBy(busy int) bool { return p.limited && float64(busy) > overrun*p.count+1 }
 
 // drip returns the cells that each of so many in line may move in a flow.DripGap.
-func (p *places) drip(line int) int {
-	return int(linePart * (p.held + p.waiting) * flow.DripGap.Seconds() / float64(max(line, 1)))
+func (p *places) drip(line int, usersKnown bool) int {
+	part := linePart
+	if usersKnown {
+		part = knownLinePart
+	}
+	return int(part * (p.held + p.waiting) * flow.DripGap.Seconds() / float64(max(line, 1)))
 }
 
 func (p *places) writeGap() time.Duration {

@@ -34,7 +34,7 @@ func (n *node) run(length time.Duration) {
 
 func TestThereAreAsManyPlacesAsItTakesToFillTheCPU(t *testing.T) {
 	for _, c := range []struct{ cpu, each, least, most int }{
-		{600, 1000, leastPlaces, leastPlaces}, {20_000, 1000, 100, 110}, {600, 5, 100, 140}, {20_000, 50, 380, 440},
+		{300, 1000, leastPlaces, leastPlaces}, {20_000, 1000, 200, 220}, {600, 5, 100, 140}, {20_000, 50, 380, 440},
 	} {
 		n := node{cpu: c.cpu, each: c.each}
 		if n.run(20 * time.Second); n.busy < c.least || n.busy > c.most {
@@ -46,7 +46,7 @@ func TestThereAreAsManyPlacesAsItTakesToFillTheCPU(t *testing.T) {
 func TestThoseInLineShareTheirPartOfTheBulk(t *testing.T) {
 	n := node{cpu: 20_000, each: 1000}
 	n.run(20 * time.Second)
-	if part := float64(100*n.drip(100)) / flow.DripGap.Seconds() / float64(n.cpu); part < 0.9*linePart || part > 1.1*linePart {
+	if part := float64(100*n.drip(100, false)) / flow.DripGap.Seconds() / float64(n.cpu); part < 0.9*linePart || part > 1.1*linePart {
 		t.Errorf("they get %.3f", part)
 	}
 }

@@ -105,7 +105,11 @@ func (t *Turns) Wake(now clock.Time) {
 	})
 	t.sendBack(now)
 	t.callNext(now)
-	*t.rationing = flow.Rationing{On: len(t.line) > 0, Drip: t.places.drip(len(t.line)), WriteGap: t.places.writeGap()}
+	if t.rationing.On = len(t.line) > 0; t.rationing.On {
+		t.rationing.Drip, t.rationing.WriteGap = t.places.drip(len(t.line), t.line[0].turn.user != nil), t.places.writeGap()
+	} else {
+		*t.rationing = flow.Rationing{}
+	}
 	if len(t.holders)+len(t.line) > 0 {
 		e.Timers.WakeBy(&t.timer, t, clock.Lazy(now+turnPeriod))
 	}
