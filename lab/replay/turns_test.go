@@ -54,7 +54,7 @@ func lastWait(r *Result) time.Duration {
 func TestOneUserCannotHoldTheTurns(t *testing.T) {
 	t.Parallel()
 	const circuits = 40
-	for change, limit := range map[string]time.Duration{shortExit: 40 * time.Second, shortGateway: 25 * time.Second} {
+	for change, limit := range map[string]time.Duration{shortExit: 40 * time.Second, shortGateway: 10 * time.Second} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
 			s := Small{Entries: 2, Mbit: 100}.With(Flow{Users: circuits, Bytes: 4_000_000}, Flow{Bytes: 150_000, From: 20 * time.Second})

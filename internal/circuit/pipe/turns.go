@@ -79,6 +79,13 @@ func (t *Turns) admit(now clock.Time, p *Pipe) {
 	p.startAnew(now, true)
 }
 
+// endTurn leaves the Pipe to seek another, if it has more to move.
+func (p *Pipe) endTurn(now clock.Time) {
+	p.turn.listed = false
+	p.Stream.HoldTurn(now, false)
+	p.wakeBy(now)
+}
+
 // look returns the cells that a listed Pipe has moved since the last call, and whether its transfer is over.
 func (p *Pipe) look(now clock.Time) (cells int, over bool) {
 	u, moved := &p.turn, p.Stream.BulkMoved()
@@ -121,9 +128,7 @@ func (t *Turns) endTurns(now clock.Time) (cells int) {
 	t.holders = slices.DeleteFunc(t.holders, func(p *Pipe) bool {
 		moved, over := p.look(now)
 		if cells += moved; over || p.turn.seen-p.turn.began >= mostTurnCells || !t.needed() {
-			p.turn.listed = false
-			p.Stream.HoldTurn(now, false)
-			p.wakeBy(now)
+			p.endTurn(now)
 			return true
 		}
 		if p.fillsPlace(now) {
@@ -160,25 +165,43 @@ func (t *Turns) sendBack(now clock.Time) {
 	t.holders = slices.Delete(t.holders, kept, len(t.holders))
 }
 
-// callNext fills the free places. A user who fills one already gets another only if nobody else wants it.
+// callNext fills the free places. A user who fills one already gets or keeps another only if nobody else wants it.
 func (t *Turns) callNext(now clock.Time) {
-	if len(t.line) == 0 || !t.places.hasRoomFor(t.busy) {
+	if len(t.line) == 0 {
 		return
 	}
-	served := map[any]bool{}
-	for _, p := range t.holders {
-		served[p.turn.user] = served[p.turn.user] || p.fillsPlace(now)
-	}
+	served, extra := t.usersServed(now)
 	for _, anyone := range [...]bool{false, true} {
 		t.line = slices.DeleteFunc(t.line, func(p *Pipe) bool {
-			user := p.turn.user
-			if !t.places.hasRoomFor(t.busy) || !anyone && user != nil && served[user] {
+			switch user := p.turn.user; {
+			case !anyone && user != nil && served[user]:
 				return false
+			case t.places.hasRoomFor(t.busy):
+			case anyone || len(extra) == 0:
+				return false
+			default:
+				extra[len(extra)-1].endTurn(now)
+				extra, t.busy = extra[:len(extra)-1], t.busy-1
 			}
-			served[user] = true
+			served[p.turn.user] = true
 			t.admit(now, p)
 			p.wakeBy(now)
 			return true
 		})
 	}
+	t.holders = slices.DeleteFunc(t.holders, func(p *Pipe) bool { return !p.turn.listed })
+}
+
+// usersServed returns the known users who fill a place, and the holders by which they fill further ones.
+func (t *Turns) usersServed(now clock.Time) (served map[any]bool, extra []*Pipe) {
+	served = map[any]bool{}
+	for _, p := range t.holders {
+		if user := p.turn.user; user != nil && p.fillsPlace(now) {
+			if served[user] {
+				extra = append(extra, p)
+			}
+			served[user] = true
+		}
+	}
+	return served, extra
 }
