@@ -27,6 +27,7 @@ type Direct struct {
 func NewDirect(e *link.Endpoint, memory *flow.Memory, l *link.Link, circuit uint32, ended func()) *Direct {
 	d := &Direct{link: l, circuit: circuit, ended: ended}
 	d.Init(e, memory, d)
+	d.Stream.HoldTurn(e.Now(), true) // no circuit can be built without the consensus
 	d.queue.Source = d
 	return d
 }
