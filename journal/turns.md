@@ -64,3 +64,64 @@ Counting frames by kind showed three faults as well.
 On 32 idle cores, eight such networks ran side by side with an early form of the turns, on four seeds. At 740 Mbit/s offered, whole messages went from 91 to 222 without turns, and from 132 to 258 with them.
 At 1,200 chat alone filled the cores, and nothing helped: not a window of 128 cells, bearing 80 ms of lateness, an inbox's beat of 80 ms, or more threads for gateways and fewer for inboxes.
 That led to the gateway's word and its longer gap.
+
+## What it gains
+
+These are the stairs on 32 AMD EPYC cores that ran nothing else, with counters added to the new build. Each cell has the goodput in Gbit/s, and small messages' p99 in seconds.
+
+    lanternpost testnet run peak --relays 240 --median 40Mbit/s --users 16000 --clients 20 --inboxes 20 --authorities 1 --lanes 25 \
+        --probe-rate 4000Mbit/s --probe-interval 24h --believe-founders --epoch 1m --turnover 10m \
+        --load 0.26 --steady 10s --surge 0.8 --stairs 8 --duration 90s --drain 10s --seed N
+
+| Offered | 67f89e29, seed 8102 | 09c222ab, seed 8102 | Seed 8101, with twice the turns and half the line's part |
+| --- | --- | --- | --- |
+| 2.3 | 2.21, 0.7 | 2.23, 0.7 | 2.06, 0.9 |
+| 3.0 | 2.64, 1.2 | 2.38, 1.0 | 2.28, 1.4 |
+| 3.6 | 2.75, 1.5 | 2.66, 1.3 | 2.43, 2.1 |
+| 4.3 | 2.37, 1.9 | 2.48, 1.6 | 2.38, 2.5 |
+| 5.0 | 1.90, 2.8 | 2.59, 1.8 | 2.32, 2.9 |
+| 5.7 | 1.56, 3.4 | 2.61, 2.3 | 2.33, 2.7 |
+| 6.2 | 1.46, 3.7 | 2.26, 2.4 | 2.18, 3.5 |
+| 7.0 | 1.19, 4.1 | 1.75, 2.4 | 2.13, 3.1 |
+
+The host took 8% of the cores in the last column. In two more runs on seed 8101 it took a quarter or more. Neither build then passed 0.85 Gbit/s, and both left small messages unanswered.
+The new build has this release's other changes too. No circuit broke in any run, and none was rebuilt in the table's.
+
+**The goals are only partly met.** The highest load that is nearly all carried is 2.3 Gbit/s. At about twice and three times that, the two runs keep 93 to 98% and 66 to 88% of their best, where 67f89e29 keeps 69 to 86% and 43%.
+Their p99s are 1.6 to 2.9 s, and 2.4 to 3.1 s. The best goodput itself comes at 3.6, and the stairs end at twice that. Just past the knee, turns cost up to a tenth.
+
+The last column led to today's numbers: a turn for each 100 cells a second, and a 32nd for a gateway's line. **Those were not run on 32 cores.** On two cores, side by side, their top stair had 113 and 215 Mbit/s, against 126 and 173.
+
+The next runs have two builds side by side on two cores each of a busy guest, with 16 relays and 1,020 users, and about 520 Mbit/s offered. Compare only within a pair.
+
+| Change | Goodput on two seeds, without | With | p99 without, s | With |
+| --- | --- | --- | --- | --- |
+| Turns, with all that follows from them | 43, 46 | 90, 99 | 2.8, 3.0 | 2.7, 2.6 |
+| Of that, the gateway's longer gap | 74, 133 | 137, 142 | 1.8, 2.5 | 2.4, 2.2 |
+| Of that, its word, which saves a third of the acknowledgements | 107, 142 | 104, 123 | 2.4, 2.3 | 2.5, 2.8 |
+| A turn for each 200 cells a second, in place of 500 | 104, 221 | 109, 227 | 2.3, 1.5 | 2.4, 1.6 |
+
+So the word gained nothing that we could show there. It stays because an exit must know why its credit has stopped.
+
+In `TestAShortCPUFinishesWhatItStarts`, a CPU that carries 5.7 Mbit/s is offered over four times that.
+
+| Whole files, Mbit/s | Before, on seed 1 | Now, on seeds 1 to 3 |
+| --- | --- | --- |
+| Uploads at an exit | 2.1 | 5.4 to 5.8 |
+| Downloads at an exit | 8.8 | 6.7 to 7.4 |
+| Uploads at a gateway | 1.7 | 6.0 to 6.4 |
+| Downloads at a gateway | 0.4 | 5.4 to 5.7 |
+
+## What it costs
+
+- **Calm runs** on two cores had p99s of 392, 1,090 and 536 ms, against 348, 950 and 526 before, on other paths. Relays took 23.9, 22.6 and 25.9 s a GB, against 23.5, 24.9 and 25.4. Three pairs neither show nor rule out a cost, and Tor was not run.
+- **A file that waits is slower.** Behind one user's 40 long files, a newcomer's 150 kB take 28 s at an exit, where equal shares would take about 5. At a gateway, which knows its users, they take 3 to 4 s.
+- **An exit learns** that its client has more transfers than CPU, and could group that client's circuits by those spells. It is still told nothing of the entry.
+- With `TwoExits`, a transfer that waits may move to its second exit, as any slow one does.
+
+## What is left
+
+- An entry or a middle that is short of CPU still spreads its work, since it sees no files.
+- Nothing refuses chat, so where that alone fills a machine, turns have nothing to hand out.
+- Chat behind an exit that many downloads overload had a p99 of 5 to 10 s in the replay, where it had 26. Such an exit seldom sets a limit for its bulk.
+- A gateway that only chat overloads has no line, and is no quicker than before. In the replay its p99 is 1.7 s, and a starved entry's 1.2. One with a tiny socket still [holds up new streams](bugs/waits-under-overload.md).
