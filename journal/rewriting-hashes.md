@@ -8,6 +8,22 @@ An overloaded lone inbox fell from 80,000 to 38,000 messages a second within a m
 
 We set out to build a layout in which an erasing does not rewrite the hashes. **It would gain little, and would date deleted messages, so they are still rewritten.** The growth had other causes.
 
+## The result
+
+These are single runs on 20 cores of a shared AMD EPYC guest, whose load average was from 90 to 250. Both builds have [lines](lines.md), and the later also has the other work on the service's speed.
+
+**Ageing.** Three replicas with 12 shards and stores in memory forwarded 30,000 messages a second among 2,000 users for 210 s. So each stream had as many messages as in ten minutes at 60,000 a second among 12,000. All arrived once and in order, and receipts' p99 was 76 ms.
+In steps of 30 s, a message took 183, 187, 209, 221, 225, 220 and 220 µs. So the cost rose by 19%, and was level from the second minute on.
+
+**Overload.** 8,000 sources offered 300,000 keyed messages a second for a minute, and a service answered what it could. These are thousands saved in a second, in steps of 5 s. Nothing was drained or checked afterwards.
+
+| | Before | After |
+| --- | --- | --- |
+| A lone inbox | 74, 60, 59, 50, 47, 48, 41, 31, 30, 29, 27, 28 | 75, 93, 86, 84, 56, 67, 77, 65, 70, 73, 81, 69 |
+| Three replicas, with stores in memory | 97, 216, 168, 147, 135, 118, 121, 102, 150, 98, 117, 130 | 159, 248, 215, 212, 346, 199, 224, 219, 232, 255, 244, 208 |
+
+That lone inbox saved 87% as much in its last 20 s as in its first. Three runs of slightly earlier builds gave 78, 69 and 83%. It reads its backlog's messages and replies back from Pebble, in the one lane that also saves.
+
 ## What must be rewritten
 
 A row that an erasing leaves alone lies in a file of its own time. Its key names its stream, or is listed in that stream's trail. So the file says when the stream sent or got a message, long after that was deleted.

@@ -19,6 +19,6 @@ On seeds 1, 7711 and 7712, 9, 12 and 12 of those 20 cases fail, and 13, 12 and 1
 **Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 4 to 7, which `bench/bugs/run` plays. It failed on five of seeds 4 to 11, with as little as 0.61 of the goodput at full load.
 With one of two real gateways left a tenth of a core, chat had [a p99 of 3 to 5 s](../full-machine.md#the-limit-between-two-trains).
 
-**An overloaded inbox** [keeps under 80% of its best rate](../lines.md#what-is-left) in three cases. A refill left 9,000 to 23,000 messages a second for 30 s, erasing halves the rate for ten seconds, and a lone store fell from 75,000 to 38,000 over three million messages. Those are single runs on real processes, and no test shows them.
+**An overloaded inbox** [keeps under 80% of its best rate](../lines.md#what-is-left) in two cases. A refill left 9,000 to 23,000 messages a second for 30 s. And a lone store with a growing backlog [falls to between 69 and 87%](../rewriting-hashes.md#the-result) of its early rate within a minute. Those are single runs on real processes, and no test shows them.
 
 **What a user can still meet.** Under overload, in drills, or on a wrong choice between UDP and TLS, messages wait for seconds and goodput falls. A machine that is offered three times what it carries keeps about half of that, but attachments then take minutes. On a starved gateway with a tiny socket buffer, a new stream can wait for over 24 s.
