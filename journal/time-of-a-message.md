@@ -23,6 +23,52 @@ These are three runs of 11 s at 222aeaa7, whose inbox is that of 67f89e29 but fo
 
 So the cores were idle because of how work was handed on. A commit woke a goroutine for each of its messages and each of their recipients, and all of those took the same locks within a millisecond. When the system took the core from one that held a lock, the others slept.
 
+## After
+
+**The goal of 60,000 is met, and the aim of 100,000 at 150 µs is missed.** These are three alternating runs of `--rate 60000 --for 8s` on a new store. Every message came once and in order.
+What is carried counts the last message's way, so it stays a little under what is offered.
+
+| | 67f89e29 | fc5026f2 |
+| --- | --- | --- |
+| Carried, in thousands a second | 35.2, 40.8, 39.1 | 59.0, 59.2, 59.1 |
+| CPU for a message, µs, where the limit is 45 | 485, 410, 427 | 252, 250, 252 |
+| Receipts' median, ms | 2,900, 1,110, 1,500 | 28, 30, 29 |
+| Their p99 | 5,880, 3,800, 4,150 | 109, 100, 121 |
+| The median to the recipient, ms | 3,460, 1,570, 2,030 | 87, 93, 90 |
+| Its p99 | 10,700, 6,610, 7,980 | 233, 220, 247 |
+
+These are single runs of 11 s at fc5026f2, with a profile, and with one replica's goroutines sampled five times a second.
+
+| Offered | 60,000 | 80,000 | 100,000 |
+| --- | --- | --- | --- |
+| Carried | 59,300 | 74,000 | 78,600 |
+| Receipts' median and p99, ms | 30, 106 | 147, 985 | 433, 3,660 |
+| CPU for a message, µs | 254 | 251 | 229 |
+| Cores computing: replicas, users, service | 15.1, 7.3, 1.5 | 19.1, 6.9, 1.1 | 19.0, 6.7, 1.3 |
+| Cores idle, or waiting for the disk | 7.5 | 4.4 | 4.6 |
+| Written, GB a second | 0.6 | 0.6 to 1.1 | 0.7 to 1.2 |
+| Of a machine's eight lanes, those waiting for a commit's replicas | 4.4 | 6.0 | 5.8 |
+| Those resting for the beat | 2.6 | None | None |
+| Of its 24 replicas, those writing or syncing their logs | 7.2 | 4.6 | 4.9 |
+| The tail | Commits that take longer | Sources begin to wait in line | 174 of a machine's sources are in line |
+
+The profile at 60,000 has 243 µs a message.
+
+| Part | µs |
+| --- | --- |
+| Writing to sources, which on loopback includes their side of TCP | 35 |
+| Reading from them | 24 |
+| Handing on their answers | 13 |
+| HTTP and JSON | 23 |
+| The store's rules | 48 |
+| Raft, its log and the mesh | 37 |
+| Writing the state, and compacting it | 39 |
+| The scheduler and the collector | 23 |
+
+**What stands in the way** is the cores and the disk together. At 100,000 a second, the present 229 µs and the load's 100 would take 33 cores. And the one disk that all three replicas share took at most 1.2 to 1.35 GB a second in any run.
+An earlier build that wrote 17 kB a message carried 70,900 of 100,000 on that disk, with five cores waiting for it. With its stores in memory it carried 89,200, with one or two cores idle. A message now writes 10 kB at 60,000 a second, and up to 15 in overload.
+In one trace of that earlier build, the Raft logs were 53% of the bytes, Pebble's own log 34% and its tables 13%.
+
 ## What changed at the front
 
 The inbox's *front* is its sources' connections and its API. [The beat](the-beat.md) and the store changed in the same hours, so each row gives the part of the profile that its change touches. Figures are µs of the three replicas' CPU for a message.
