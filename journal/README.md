@@ -37,6 +37,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 
 - [Congestion control](congestion-control.md): why grants and a window
 - [Bottlenecks that nobody announces](bottlenecks.md)
+- [Sharing a line with TCP, again](beside-tcp.md)
 - [Filling a line with one transfer](long-transfers.md)
 - [How long an attachment must wait](short-transfers.md)
 - [Attachments at a full exit](precedence.md)

@@ -43,7 +43,7 @@ The step `scripts` has `restores.sh` and 17 scripts of `bench/networks`. Each pa
 | `policed-uplink.sh` | It [fails one run in 80](tests-fail-by-chance.md). |
 | `commands.sh` | It can meet [send-repeats](send-repeats.md). |
 | `offload.sh`, `udp-half-works.sh`, `new-address.sh`, `new-port-stall.sh`, `crowded-address.sh`, `proxy-connections.sh` | They bound a rate or a wait in real time, or need much CPU. Each passed once, which does not show that it is steady. |
-| `bottleneck.sh` | It bounds a rate too, and was not run. |
+| `bottleneck.sh`, `beside-tcp.sh` | They bound a rate too, and the second [fails on some runs](waits-under-overload.md). |
 | `echo.sh` | It passed once, in 210 s. |
 | `bench/blackbox` itself | A run takes five minutes, its faults fall differently each time, and known issues can break its rules. |
 | Six cases of `TestFailoverAtPeak`, and `TestCongestionAtFullLoad/attachments` | They passed, but take 85 to 145 s and gigabytes each. |

@@ -28,5 +28,7 @@ We chose the limit on those seeds. On a new one, 7791 for 60 s, the p99 was 7.9 
 The replay cannot show this bug, since its TCP drops nothing that a window has let in, and so keeps no claims.
 
 **Why it stays.** The limit only puts it off. A cure must let resting connections share their memory, and still find room for all that they were offered if their clients pause together.
+No cure can do both. An exit cannot know that a download is about to end, so each ends with its last window open, and the offered bytes grow with the number of resting connections.
+An exit can keep later windows small, as it does, or offer more than it has and risk [resets](paused-download-is-reset.md). Slowness is the lesser harm, and it ends when those connections close.
 
 **Test.** `TestKnownBugRestingConnectionsSlowDownloads`. `TestLargeBuffersAtRestLeaveRoomForMoreDownloads` holds what has been gained.

@@ -20,6 +20,9 @@ The model that tried the fix on real processes, with the script break-client/02,
 
 **Tests.** `TestAStreamKeepsItsPlaceAtAFullEntryFromTermToTerm` and `TestAStreamKeepsItsPlaceAmongFullMiddlesFromTermToTerm` fail without heirs. They replace a test whose entry refused every second circuit, which is just the hostile one. `TestAStreamKeepsItsCircuitAfterItsTermWhileTheExitIsFull` fails without the fix. `TestAnEntryCannotKeepAStreamOnItsCircuitByFeigningLoad` holds the old rule.
 
-**Cost.** Whoever keeps most exits full can keep the streams that its own exit has. It would get all newcomers that are served anyway. Heirs may use half of a relay's memory for repairs, and pass one whose line is full. The entry learns which circuits they are, and any client can claim to have one.
+**Cost.** Whoever keeps most exits full can keep the streams that its own exit has. It would get all newcomers that are served anyway. Heirs may use a relay's memory for repairs and half as much again, and pass one whose line is full. The entry learns which circuits they are, and any client can claim to have one.
 
-**Limits.** A relay that has spent that memory too refuses an heir. By reading alone, an entry that floods an exit through a user's middles could also make two of them say that it is full.
+**Repairs shut heirs out.** At first heirs had only half of the repairs' room, and repairs keep theirs for good, as after another entry's death. Heirs now have room beyond theirs, which `TestRepairsCannotShutHeirsOut` holds.
+That costs a thirty-second more of the circuits' memory, and lets clients that falsely claim heirs take all the room for repairs, as those that claim repairs always could. [An heir that fails](heir-fails-at-an-epochs-end.md) no longer costs the place either.
+
+**Limits.** A relay whose heirs have spent that memory too refuses the next. By reading alone, an entry that floods an exit through a user's middles could also make two of them say that it is full.

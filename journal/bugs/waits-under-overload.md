@@ -9,14 +9,14 @@ Status: open
 
 A gateway that is short of CPU and has a socket of 100 packets can keep new streams waiting for over 24 s. `TestKnownBugATinySocketHoldsUpNewStreams` fails on four of seeds 1 to 12. Pacing the fetch of the consensus made it worse.
 
-Beside TCP in a queue of 1 s, a circuit gets as little as 0.03 of a fair share, except on its client's uplink. `go test ./lab/replay -every-bottleneck -run NeitherSide/-1s- -seed 7711` shows it.
-On seeds 1, 7711 and 7712, 9, 12 and 12 of those 20 cases fail, and 13, 12 and 12 with 81d37841. An older build passed them all. We have not traced the cause.
+[Beside TCP](../beside-tcp.md), none of 300 replays fails now, and 2 of 189 at three times a bottleneck's load, both narrowly and behind a policer. There an exit's TCP resends as much as it is given, or 40 slow links together lose a tenth of their packets.
+On real processes with no distance between them, a download still gets under a third of a fair share in some runs of `bench/networks/beside-tcp.sh`, behind a buffer of 20 ms or of 1 s.
 
 **Does it break a promise?** Yes: that a bottleneck only slows the senders, and that transfers share a line with TCP. Nothing is lost.
 
-**Why it stays.** Its fixes are speed work, which this release leaves out.
+**Why it stays.** Each remaining case needs a rule of its own, and those that we tried cost more elsewhere than they gained.
 
-**Test.** The case `trunk-deep-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse` on seeds 4 to 7, which `bench/bugs/run` plays. It failed on five of seeds 4 to 11, with as little as 0.61 of the goodput at full load.
+**Test.** The case `carrier-policer-downloads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse`, which `bench/bugs/run` plays on 20 seeds.
 With one of two real gateways left a tenth of a core, chat had [a p99 of 3 to 5 s](../full-machine.md#the-limit-between-two-trains).
 
 **An overloaded inbox** [keeps under 80% of its best rate](../lines.md#what-is-left) in two cases. A refill left 9,000 to 23,000 messages a second for 30 s. And a lone store with a growing backlog [falls to between 69 and 87%](../rewriting-hashes.md#the-result) of its early rate within a minute. Those are single runs on real processes, and no test shows them.

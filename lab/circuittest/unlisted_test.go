@@ -68,7 +68,10 @@ func TestACircuitToAnUnlistedExitOutlivesItsMiddlesRestarts(t *testing.T) {
 }
 
 // The authorities vote during the silence, and will list the relays again only in the next epoch.
-func TestACircuitOutlivesASilenceThatUnlistsItsRelays(t *testing.T) {
+func TestACircuitOutlivesASilenceThatUnlistsItsRelays(t *testing.T) { outliveUnlisting(t, 1) }
+
+func outliveUnlisting(t *testing.T, epochs int) {
+	t.Helper()
 	t.Parallel()
 	for name, silent := range map[string]func(*Network) []*Node{
 		"the entry":    func(n *Network) []*Node { return n.Nodes[:1] },
@@ -86,7 +89,7 @@ func TestACircuitOutlivesASilenceThatUnlistsItsRelays(t *testing.T) {
 					time.AfterFunc(length, node.Heal)
 				}
 				began := time.Now()
-				n.unlist(1, silent(n))
+				n.unlist(epochs, silent(n))
 				echo(t, conn, 300, nil)
 				if late := time.Since(began) - length; late > 30*time.Second {
 					t.Errorf("the answer came %v after the silence", late)
