@@ -25,7 +25,7 @@ func TestThePageWarnsOfARepeatThatMayHaveNoReader(t *testing.T) {
 				return strings.Contains(string(answer), "under a new key")
 			}
 			n.call(200, "POST /api/open", "{}")
-			if warns("first") || warns("first") {
+			if once, again := warns("first"), warns("first"); once || again {
 				t.Error("a letter that has its readers got a warning")
 			}
 			testkit.Must(0, n.inbox.SetMasthead(t.Context(), second.Text()))
