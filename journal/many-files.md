@@ -17,7 +17,7 @@ Only the last was built.
 | Steps that each say all that the inbox needs | Chosen. The inbox keeps no state for a file between steps, and saves up to 64 files in one transaction. |
 
 Steps also made resuming simpler. The source reads and hashes the whole file as usual, and the transfer leaves out what an answer has shown the inbox to hold. That needs no second connection.
-The window is 2 MiB and what moved in about the last second, up to 16 MiB. The former 2 MiB capped an upload at 50 Mbit/s over 340 ms.
+The window is 2 MiB and what moved in about the last second, up to 16 MiB. An upload on a near path has [a part of that](bugs/stalled-upload-takes-memory.md). The former 2 MiB capped an upload at 50 Mbit/s over 340 ms.
 
 ## Results
 

@@ -8,8 +8,7 @@ Does it lose nothing when it gains machines in mid-run, and then loses a zone's 
 One machine has neither the cores nor the open files, and cannot cut a zone's power. A process on these machines may open 20,000 files, so 27 must be left after the loss. The smallest cluster thus has 30 inbox machines, and 42 after it has grown.
 Eight small machines rehearse the commands first.
 
-**It does not, yet.** It carried the load and grew, but 6 to 43% of receipts took 250 ms or more, and three shards fell behind for good after the zone's loss.
-In a later run, shards on starved machines collapsed. That has been mended on one machine, and not yet tried on many.
+**It carries the load and loses nothing, but misses the p99 while machines change.** [Run I](#run-i) is the latest. In runs A to D, shards fell behind for good.
 
 ## Method
 
@@ -186,3 +185,20 @@ Its hosts took 38 to 58 cores, as run F's had. The log showed that [a new rule h
 ## Run I
 
 The question was written before its cluster. It is run H's, with that rule taken out.
+
+**The long waits are gone, but for one spell, and the goal is still missed.** This single run of 8825310f cost 66 core-hours, and its check passed. Its hosts took as much as run E's, and half as much as F's and H's.
+
+| Run I, in each 10 s | First 80 s | Growing, 20 s | Next 100 s | One machine starves, 20 s | The zone is away, 40 s | It returns, 40 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Receipts' median, ms, as the mean of the users' machines | 30 to 39 | 57 to 60 | 26 to 30 | 27 to 29 | 182, then 44 to 55 | 178, then 36 to 60 |
+| Receipts that took 250 ms or more, % | 0.3 to 2.7 | 5 to 11 | 0.2 to 1.0 | 5 to 6 | 42, then 6 to 12 | 35, then 3 to 13 |
+| The longest wait, s | 0.7 to 1.5 | 4.6 | 0.5 to 2.0 | 19.7 | 7.3 | 11.4 |
+| Cores that the inbox used | 60 to 64 | 77 to 101 | 70 to 71 | 72 to 73 | 60 to 71 | 78 to 126 |
+| Cores that the hosts took | 19 to 24 | 25 to 30 | 22 to 30 | 24 to 25 | 12 to 14 | 17 to 23 |
+
+## What stands in the way
+
+- **Moving copies and streams.** Growth and the zone's return each take 30 to 60 more cores for a while, and make up to a third of the receipts late. We did not measure the copies apart from the streams' handshakes.
+- **A machine that starves at once** still holds up its shards for 20 s, since each commit waits for all three replicas, and its copies move only after 30 s.
+- **The zone's loss.** The slowest receipt took 7.3 s, where the goal is 5.
+- **Crowded hosts.** No run had every machine keep its CPU, and a test beforehand does not find those that will lose it.

@@ -155,3 +155,7 @@ Each cell has seeds 9301 and 9302. A sixteenth machine scored lowest, and was gi
 - Every small message of 2.0 million in each run was answered and read, once and in order, and no circuit broke. Seed 9301 failed on four attachments of its last stair, which were unanswered after 20 s. The earlier slice of twice this size had left 21,000.
 - Replies still make the tail. The host of one replica took 36 and 40% of its time, and with three machines no other could take its copies.
 - The slice says nothing of how much either mend would gain at the full size. No machine was cut off, and no drill ran.
+
+## A slice before the next full run
+
+The question was written before its cluster. Does that slice pass its checker twice, now that the inbox is cheaper and uploads take turns? The full size is not worth its cost until it does. The seeds are 9401 and 9402.

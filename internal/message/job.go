@@ -136,6 +136,7 @@ func (j *job) queue(steps ...*step) {
 	}
 	for _, s := range steps {
 		s.job, s.cost, s.chunks = j, s.cost+len(s.body)+stepCost, make(chan []byte, s.fetch.Count)
+		s.queued = time.Now()
 		j.held, j.window.held = j.held+s.cost, j.window.held+s.cost
 		j.bytes, j.unsentBytes = j.bytes+len(s.body), j.unsentBytes+len(s.body)
 	}

@@ -15,6 +15,8 @@ const (
 	// round trip that is shorter, and a slow line or disk costs little memory. mostWindow is 330 Mbit/s at 400 ms.
 	leastWindow, mostWindow = 2 << 20, 16 << 20
 	windowTime              = time.Second
+	// An upload that has had an answer within farAnswer needs only that part of its window, but keeps one part in nearPart.
+	farAnswer, nearPart = 600 * time.Millisecond, 4
 	// stepCost is what a step takes of the window, beside its content.
 	stepCost = 512
 	// mostSteps may lack an answer. That is too few files for the inbox to call the last one stale.
@@ -52,8 +54,9 @@ type transfer struct {
 
 // step is a Piece or a Fetch.
 type step struct {
-	job  *job
-	cost int
+	job    *job
+	cost   int
+	queued time.Time
 	// chunks has what it has fetched, and is closed once it is settled.
 	chunks chan []byte
 
@@ -77,17 +80,21 @@ func (s *step) asks() bool { return s.upload != nil && s.body == nil }
 
 // window bounds the bytes that a transfer's jobs have asked it to move, and have yet to see settled.
 type window struct {
-	held   int
-	recent float64 // what was moved in about the windowTime before at
-	at     time.Time
+	held     int
+	recent   float64 // what was moved in about the windowTime before at
+	at       time.Time
+	quickest time.Duration // of the answers to whole chunks that were sent, or 0
 }
+
+func (w *window) answered(took time.Duration) { w.quickest = min(took, cmp.Or(w.quickest, took)) }
 
 func (w *window) recentAt(now time.Time) float64 {
 	return w.recent * math.Exp(-float64(now.Sub(w.at))/float64(windowTime))
 }
 
 func (w *window) isOpen(now time.Time) bool {
-	return w.held < min(leastWindow+int(w.recentAt(now)), mostWindow)
+	part := min(max(cmp.Or(w.quickest, farAnswer).Seconds()/farAnswer.Seconds(), 1.0/nearPart), 1)
+	return w.held < min(int(part*(leastWindow+w.recentAt(now))), mostWindow)
 }
 
 func (w *window) moved(bytes int, now time.Time) {
@@ -242,6 +249,9 @@ func (t *transfer) onAnswer(c *connection, body []byte) error {
 	for range answer.Steps {
 		oldest := shift(&t.sent)
 		if oldest.answer = answer; answer.Code == 0 {
+			if len(oldest.body) == ChunkSize {
+				t.window.answered(time.Since(oldest.queued))
+			}
 			t.settle(oldest, nil)
 			continue
 		}

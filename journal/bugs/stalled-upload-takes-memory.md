@@ -13,6 +13,10 @@ Status: fixed
 **Wrong guesses.** Syncs that are slow from the start do not show it, since the window never grows. Giving the app two threads only hid it.
 A first window of 1 MiB saved another 0.5 MB. We took that back after an upload of 32 MB ran out of its minute beside a busy disk, though we did not show that it was the cause.
 
-**Test.** `TestAWindowHoldsLittleForAnInboxThatStopsAnswering`. `TestPeakMemoryWith6000Relays` gives the app eight threads, as a phone has. It took the host's number before, so it was easier on two cores and failed by chance on 32.
+**It came back** as the program grew: on a crowded host, 6 of 16 runs reached 25 MB. The upload makes no garbage, but it had up to 1.9 MB under way, as chunks and again as cells, where 0.4 would have filled its path.
+So an upload whose quickest answer took under 600 ms now has that part of its window, and at least a quarter. Sixteen runs then had 23.1 to 24.5 MB. On a near path a large upload reaches its full speed later, which we did not time.
+A first window of 1 MiB for all transfers still reached 25.3 MB, and kept twenty downloads from travelling together. A bound of 200 ms changed nothing, since the inbox gathers pieces for 100.
+
+**Test.** `TestAnUploadsWindowFitsItsRoundTrip` and `TestAWindowHoldsLittleForAnInboxThatStopsAnswering`. `TestPeakMemoryWith6000Relays` gives the app eight threads, as a phone has. It took the host's number before, so it was easier on two cores and failed by chance on 32.
 
 **Cost.** An upload to an inbox whose syncs take over a second is slower. We did not time that.
