@@ -103,6 +103,9 @@ The next runs have two builds side by side on two cores each of a busy guest, wi
 
 So the word gained nothing that we could show there. It stays because an exit must know why its credit has stopped.
 
+**A starved gateway.** One of two with 600 users each was left a tenth of a core, and 160 Mbit/s were offered for 30 s. These are all users' figures in the last 15 s, on seeds 21 and 22.
+Without turns the goodput was 84 and 84 Mbit/s, and chat's p99 10.0 and 2.9 s. With them they were 102 and 133, and 2.5 and 1.5 s. In the first 15 s the p99 was 3.4 and 2.8 s, where it had been 16.8 and 4.9.
+
 In `TestAShortCPUFinishesWhatItStarts`, a CPU that carries 5.7 Mbit/s is offered over four times that.
 
 | Whole files, Mbit/s | Before, on seed 1 | Now, on seeds 1 to 3 |
