@@ -99,8 +99,9 @@ func TestAnEarlierReleasesCopyIsHeldThoughNoTableDatesIt(t *testing.T) {
 			for _, p := range m.machines { // as cp -r does
 				check(os.CopyFS(filepath.Join(p.config.Dir, storeDir), os.DirFS(filepath.Join(p.config.Dir, "original"))))
 			}
-			m.runAll()
-			m.eventually("a hold", func() bool { return must(m.Status(m.ctx)).Held != nil })
+			if m.runAll(); options.Peers != nil { // a lone inbox is held from its start
+				m.eventually("a hold", func() bool { return must(m.Status(m.ctx)).Held != nil })
+			}
 			m.wantHeld(Copied)
 		})
 	}

@@ -192,6 +192,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [The tests that changed with the fixes after eb41486d](tests-replaced-with-the-last-fixes.md)
 - [The tests that changed after 81d37841](tests-replaced-after-81d37841.md)
 - [The tests that changed after 67f89e29](tests-replaced-after-67f89e29.md)
+- [The tests that changed after a05b3702](tests-replaced-after-a05b3702.md)
 - [Tests that excused something, and what became of each](loose-tests-settled.md)
 - [Promises that contradicted each other or had been weakened](promises-settled.md)
 - [Every promise under faults](promises-under-faults.md)

@@ -100,12 +100,13 @@ func (s *sim) inspect(m *machine) {
 	}
 }
 
-// checkHold allows a hold for one bad disk only beside a replica that has yet to be filled, which looks like a second.
+// checkHold allows a hold for one bad disk only beside a replica that has yet to be filled, which looks like a second,
+// or just after a return that its machine had yet to notice, which is one.
 func (s *sim) checkHold(r *Replica) {
 	isNew := func(p *peer) bool {
 		return (!p.holds.bound && r.doubt.Reached.Term != 0 || p.end.Index == 0) && !s.isBad(r.machineOf(p))
 	}
-	s.expect(isNew(r.peers[0]) || isNew(r.peers[1]) || s.latest == 0, "a replica asks for a needless hold")
+	s.expect(isNew(r.peers[0]) || isNew(r.peers[1]) || s.latest == 0 || s.now < s.unawareUntil, "a replica asks for a needless hold")
 	s.expect(s.badDisks > 0, "a replica asks for a hold although no disk was ever bad")
 	s.counts["hold"]++
 	s.isBad = nil

@@ -217,8 +217,11 @@ func (w *storm) noteRecoveries() {
 	for i, m := range w.all {
 		if m != w.wentBack {
 			w.bad[i] = w.bad[i] && !m.recovered() && !m.isHarmless()
-		} else if w.latest >= w.nextVersion && w.isWhole() && w.allHave(w.latest) && m.hasItsPasses() {
-			w.bad[i], w.wentBack = false, nil
+		} else if w.latest >= w.nextVersion && w.isWhole() && w.allHave(w.latest) {
+			if w.bad[i], w.wentBack = false, nil; !m.hasItsPasses() {
+				w.counts["unnoticed return"]++
+				w.unawareUntil = w.now + time.Second
+			}
 		}
 	}
 }

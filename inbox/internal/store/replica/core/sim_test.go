@@ -65,6 +65,7 @@ type sim struct {
 	mutant       mutant
 	loses        func(from, to *machine, f frame) bool
 	isBad        func(Machine) bool // if set, no two disks are bad at once
+	unawareUntil time.Duration      // a machine that passes for mended may yet find that it has gone back
 	onStep       func(*machine)
 	onSend       func(from *machine, f frame)
 	record
