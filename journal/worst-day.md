@@ -159,3 +159,22 @@ Each cell has seeds 9301 and 9302. A sixteenth machine scored lowest, and was gi
 ## A slice before the next full run
 
 The question was written before its cluster. Does that slice pass its checker twice, now that the inbox is cheaper and uploads take turns? The full size is not worth its cost until it does. The seeds are 9401 and 9402.
+
+**It passed once, and the service recovered badly in that run.** These ran a draft of 4bec7819 on the same 15 machines, which were not chosen. The cluster cost 18 core-hours. Each cell has both seeds.
+
+| | Steady, 60 s | A zone's outage | Next 10 s | Next 20 s | Stair 1 | Stair 2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Offered, Gbit/s | 1.81, 1.78 | 1.75, 1.77 | 1.76, 1.79 | 1.79, 1.82 | 2.26, 2.26 | 2.72, 2.70 |
+| Goodput | 1.78, 1.78 | 1.71, 1.63 | 1.61, 1.75 | 1.79, 1.82 | 2.04, 2.18 | 2.19, 2.35 |
+| The replicated inbox's receipts' p99, s, where distance takes 0.6 | 0.86, 1.28 | 4.2, 20.5 | 2.1, **62** | 2.0, **54** | 1.5, **39** | 2.1, **26** |
+| Replies' p99, with intact ends, s | 0.65, 1.64 | 0.41, 0.37 | 8.7, 16 | 9.9, 15 | 3.7, 13 | 4.0, 11 |
+
+- Every confirmed message of 2.1 million in each run was read, once and in order. Seed 9401 failed on twelve attachments of its last stair, and left three messages' outcome unknown.
+- For each Gbit/s, the product took 17.6 and 17.1 cores, the rig's switches 4.3, and the hosts 6.9 and 6.0.
+- In the second run the hosts took a quarter of the time of one replica and of the service. The inbox's commits took 225 ms on average even before the outage.
+- Each replica's machine sent 30,000 to 45,000 packets a second with half of its CPU idle, and [these machines' tunnels queue from about 23,000](full-size.md#the-tunnels-question). We suspect that, and the shorter [beat](the-beat.md) may add to it.
+  **The last slices had 6.2 and 4.8 s in the outage, so this may be a regression.** Only both builds on the same machines can tell.
+
+### The code or the machines, again
+
+The question was written before its cluster. Is that recovery worse than 67f89e29's on the same machines, and is the beat the cause? The slice is as before, with its outage at second 41, no stairs and 100 s in all.
