@@ -128,3 +128,17 @@ In `TestAShortCPUFinishesWhatItStarts`, a CPU that carries 5.7 Mbit/s is offered
 - Nothing refuses chat, so where that alone fills a machine, turns have nothing to hand out.
 - Chat behind an exit that many downloads overload had a p99 of 5 to 10 s in the replay, where it had 26. Such an exit seldom sets a limit for its bulk.
 - A gateway that only chat overloads has no line, and is no quicker than before. In the replay its p99 is 1.7 s, and a starved entry's 1.2. One with a tiny socket still [holds up new streams](bugs/waits-under-overload.md).
+
+## A calm network, with all of that day's changes
+
+These are alternating runs of `lanternpost testnet run peak --duration 30s` on 32 idle cores, with seeds 8301 to 8303. The new build also has [the rules beside TCP](beside-tcp.md).
+
+| | 67f89e29 | 4bec7819 |
+| --- | --- | --- |
+| Warm p99, ms | 608, 650, 669 | 606, 635, 658 |
+| First messages' p99, of 150, ms | 874, 881, 1,010 | 886, 994, 1,100 |
+| Attachments' median, ms | 1,040, 825, 920 | 1,040, 854, 943 |
+| Their p99, s | 6.3, 5.8, 4.0 | 4.5, 6.9, 6.9 |
+| Relays' CPU, s a GB | 20.4, 19.9, 21.2 | 19.9, 20.8, 20.4 |
+
+Warm messages and the CPU are level. The slowest first messages were later on all three seeds, and the slowest attachments on two. We did not trace that.

@@ -173,8 +173,20 @@ The question was written before its cluster. Does that slice pass its checker tw
 - For each Gbit/s, the product took 17.6 and 17.1 cores, the rig's switches 4.3, and the hosts 6.9 and 6.0.
 - In the second run the hosts took a quarter of the time of one replica and of the service. The inbox's commits took 225 ms on average even before the outage.
 - Each replica's machine sent 30,000 to 45,000 packets a second with half of its CPU idle, and [these machines' tunnels queue from about 23,000](full-size.md#the-tunnels-question). We suspect that, and the shorter [beat](the-beat.md) may add to it.
-  **The last slices had 6.2 and 4.8 s in the outage, so this may be a regression.** Only both builds on the same machines can tell.
+  The last slices had 6.2 and 4.8 s in the outage, so we feared a regression.
 
 ### The code or the machines, again
 
 The question was written before its cluster. Is that recovery worse than 67f89e29's on the same machines, and is the beat the cause? The slice is as before, with its outage at second 41, no stairs and 100 s in all.
+
+**Neither.** These are single runs on seed 9402, in turn on the same 15 machines, which cost 18 core-hours. All three passed their checker. The minute's backlog did not come back, so its cause is unknown.
+
+| The replicated inbox | 67f89e29 | 024ac81e | That with a beat of 40 ms |
+| --- | --- | --- | --- |
+| Receipts' p99, s: steady; in the outage | 1.28; 6.5 | 0.75; 4.0 | 1.00; 4.2 |
+| In the next 10 s; after that | 6.5; 11.8 | 1.1; 1.2 | 1.2; 0.84 |
+| Its commits' mean in the steady part, ms | 362 | 59 | 99 |
+| Packets that each replica's machine sent, in thousands a second | 25 to 45 | 37 to 41 | 35 to 37 |
+| Time that the worst replica's host took, % | 35 | 23 | 22 |
+
+The old build had the worst host, so the runs do not say how much of the gain is the code's. A longer beat saves few packets.

@@ -21,6 +21,6 @@ With one of two real gateways left a tenth of a core, chat had [a p99 of 1.5 to 
 
 **An overloaded inbox** [keeps under 80% of its best rate](../lines.md#what-is-left) in two cases. A refill left 9,000 to 23,000 messages a second for 30 s. And a lone store with a growing backlog [falls to between 69 and 87%](../rewriting-hashes.md#the-result) of its early rate within a minute. Those are single runs on real processes, and no test shows them.
 
-**A busy inbox of three machines** kept receipts waiting for up to a minute after a zone's outage, in [one of two runs of a slice](../worst-day.md#a-slice-before-the-next-full-run). That is not traced, and no test shows it.
+**A busy inbox of three machines** kept receipts waiting for up to a minute after a zone's outage, in [one of three runs of a slice](../worst-day.md#a-slice-before-the-next-full-run). That is not traced, and no test shows it.
 
 **What a user can still meet.** Under overload, in drills, or on a wrong choice between UDP and TLS, messages wait for seconds and goodput falls. A machine that is offered three times what it carries keeps two thirds of that or more, but attachments then take minutes. On a starved gateway with a tiny socket buffer, a new stream can wait for over 24 s.
