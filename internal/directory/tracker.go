@@ -180,7 +180,7 @@ func (t *Tracker) LastError() error {
 	return nil
 }
 
-// Lookup finds a relay in the current, next or previous consensus. It never blocks.
+// Lookup finds a relay in the current, next or previous consensus, or one that was listed within LeaverMemory. It never blocks.
 func (t *Tracker) Lookup(id keys.ID) *consensus.Relay {
 	return t.find(func(doc *consensus.Document) *consensus.Relay { return doc.Lookup(id) })
 }
@@ -202,6 +202,11 @@ func (t *Tracker) find(lookup func(*consensus.Document) *consensus.Relay) *conse
 			if relay := lookup(held.Document); relay != nil {
 				return relay
 			}
+		}
+	}
+	for _, left := range v.leavers {
+		if relay := lookup(left.lines); relay != nil && t.Now().Before(left.until) {
+			return relay
 		}
 	}
 	return nil

@@ -52,6 +52,7 @@ type view struct {
 	differences [][]byte
 	leaps       []leap // oldest first; a client keeps none
 	departed    []departure
+	leavers     []leavers
 	changed     chan struct{} // closes when current is replaced
 	grown       chan struct{} // closes when there is a newer edition
 }
@@ -146,7 +147,7 @@ func (t *Tracker) add(s Signed, difference []byte, from origin) error {
 	if t.cfg.Mirror == nil {
 		v.departed = old.departures(doc)
 	}
-	v.grown = make(chan struct{})
+	v.leavers, v.grown = old.leaversAt(doc, now), make(chan struct{})
 	t.replace(old, v)
 	close(old.grown)
 	return nil

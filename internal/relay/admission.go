@@ -32,19 +32,15 @@ func RuntimeMemory(budget int64) int64 {
 // is for the consensus, the runtime and its garbage.
 func memoryPart(budget int64) int64 { return min(budget/4, RuntimeMemory(budget)/3) }
 
-// stateBytes is what circuits hold, with their links and that of the next to ask. It leaves out all others who wait for room,
+// stateBytes is what counts against the memory for links and circuits.
+func (r *Relay) stateBytes() int64 { return r.heldBytes() + r.lentPlaces() }
+
+// heldBytes is what circuits hold, with their links and that of the next to ask. It leaves out all others who wait for room,
 // and the mirrors' reserve.
-func (r *Relay) stateBytes() int64 {
+func (r *Relay) heldBytes() int64 {
 	streams := r.streams - min(r.mirrors, r.mirrorReserve())
 	s, links, ended := &r.stats, len(r.peers)-max(r.idle.Len()-1, 0), len(r.buried)-r.refusals-r.prolonged
-	return int64(links*linkCost+(s.EntryCircuits+s.MiddleLegs)*hopCost+streams*exitCost+ended*tombstoneCost+r.unsentLegs*unsentLegCost) +
-		int64(r.readBuffers.debt())*exitCost/leastBuffers
-}
-
-// lendable returns what paused downloads may still borrow of the buffers of circuits that have not come. The loan
-// takes those circuits' places, since an open circuit comes before a new one. It leaves the last quarter of them.
-func (r *Relay) lendable() int {
-	return int(max(r.part*3/4-r.stateBytes(), 0) * leastBuffers / exitCost)
+	return int64(links*linkCost + (s.EntryCircuits+s.MiddleLegs)*hopCost + streams*exitCost + ended*tombstoneCost + r.unsentLegs*unsentLegCost)
 }
 
 // roomFor returns how many more circuits of a given cost the memory and an exit's sockets allow.
@@ -64,7 +60,7 @@ func (r *Relay) overloaded() bool { return r.endpoint.Overloaded() || r.full() |
 // cell of bulk each way for a circuit, which is part of its cost, and the ends resend the rest.
 func (r *Relay) outOfCells() bool {
 	cells := &r.endpoint.Cells // what streams may always hold is part of their cost
-	return cells.InUse() > cells.Limit+r.streams*cell.Reserve
+	return cells.InUse() > cells.Limit+cells.Loan+r.streams*cell.Reserve
 }
 
 // standing is what a build is for.

@@ -4,4 +4,6 @@ package relay
 
 import "testing"
 
-func TestKnownBugRestingConnectionsSlowDownloads(t *testing.T) { wantBuffersBeside(t, 1000) }
+func TestKnownBugRestingConnectionsSlowDownloads(t *testing.T) {
+	wantBuffersBeside(t, largestExit(t), 5000)
+}

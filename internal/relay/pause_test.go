@@ -20,14 +20,19 @@ type resendingConn struct {
 func (c *resendingConn) refusing() (int, bool) { return c.held, c.held < c.offered }
 func (c *resendingConn) announceRoom()         { c.held = c.buffer }
 
-// exitWithSpentBuffers returns an exit whose shared budget for downloads has nothing left.
-func exitWithSpentBuffers(t *testing.T) *Relay {
+func exitWith(t *testing.T, memory int64) *Relay {
 	var network memnet.Network
 	r := testkit.Must(New(Config{
-		Identity: keys.Generate(), Socket: network.Listen(network.NewAddr()), Bandwidth: 1e6, Memory: 64 << 20,
+		Identity: keys.Generate(), Socket: network.Listen(network.NewAddr()), Bandwidth: 1e6, Memory: memory,
 		Directory: directory.Fixed(&consensus.Document{}),
 	}))
 	t.Cleanup(func() { r.endpoint.Close() })
+	return r
+}
+
+// exitWithSpentBuffers returns an exit whose shared budget for downloads has nothing left.
+func exitWithSpentBuffers(t *testing.T) *Relay {
+	r := exitWith(t, 64<<20)
 	r.readBuffers.used = r.readBuffers.size
 	return r
 }

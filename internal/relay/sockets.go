@@ -19,17 +19,29 @@ func SocketMemory(budget int64) int64 { return budget / 3 }
 type socketBudget struct {
 	least, size int
 	spare       int // of size, which only stretch takes
-	// lendable returns how much more stretch may take once size is spent. It may be nil.
-	lendable func() int
+	// lendable is Relay.lendable, for what may be taken beyond size.
+	lendable func(quarters int64) int
 
-	mu      sync.Mutex
-	used    int
-	bound   int // of used, by binding claims
-	pledged int // of used, for binding claims' later steps. The spare counts towards it.
+	mu       sync.Mutex
+	used     int
+	bound    int // of used, by binding claims
+	pledged  int // of used, for binding claims' later steps. The spare counts towards it.
+	borrowed int // by binding claims, apart from used
 }
+
+// Downloads borrow their usual buffers until half of an exit's places are taken or lent. Paused ones may go on to three quarters.
+const usualQuarters, pausedQuarters = 2, 3
 
 func newSocketBudgets(part int64) (reading, writing *socketBudget) {
 	return &socketBudget{least: leastReadBuffer, size: int(part / 2), spare: int(part / 8)}, &socketBudget{least: leastWriteBuffer, size: int(part / 8)}
+}
+
+// loanRoom must be called without the lock.
+func (b *socketBudget) loanRoom(quarters int64) int {
+	if b.lendable == nil {
+		return 0
+	}
+	return b.lendable(quarters)
 }
 
 // short reports whether those who have no use for their claims should give them up.
@@ -54,7 +66,7 @@ func (b *socketBudget) first() int {
 func (b *socketBudget) debt() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return max(b.used-b.size, 0)
+	return max(b.used-b.size, 0) + b.borrowed
 }
 
 // claim is one buffer's part of a socketBudget.
@@ -62,9 +74,10 @@ type claim struct {
 	budget *socketBudget
 	extra  int // beyond the least
 	// A binding claim cannot be taken back, so all such together take only half of the budget. It includes room for a pause's first steps.
-	binding bool
-	bound   int // its part of the budget's
-	pledged int // likewise
+	binding  bool
+	bound    int // its part of the budget's
+	pledged  int // likewise
+	borrowed int // likewise, of extra
 }
 
 // modestClaim is the most for a binding claim once the others have a quarter of the budget, so that a few cannot take the rest.
@@ -97,15 +110,25 @@ func (c *claim) extraFor(size int) int {
 
 // most returns the largest buffer that the claim could have now.
 func (c *claim) most() int {
-	b := c.budget
+	b, room := c.budget, c.budget.loanRoom(usualQuarters)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return c.mostLocked()
+	return c.withLoan(c.mostOwn(), room)
 }
 
-func (c *claim) mostLocked() int {
+// withLoan raises what the budget gives a binding claim to the usual buffer, if there is room to borrow the rest.
+// Connections that rest would otherwise leave all later downloads the least.
+func (c *claim) withLoan(own, room int) int {
+	if c.binding && own < usualBuffer && c.extraFor(usualBuffer)-c.extraFor(own) <= c.borrowed+room {
+		return usualBuffer
+	}
+	return own
+}
+
+// mostOwn returns the largest buffer that the budget itself has for the claim. It needs the lock.
+func (c *claim) mostOwn() int {
 	b := c.budget
-	free := b.size - b.used + c.extra + min(b.pledged, b.spare)
+	free := b.size - b.used + c.extra - c.borrowed + min(b.pledged, b.spare)
 	most := min(free/4, free-b.spare)
 	if c.binding {
 		others := b.bound - c.bound
@@ -117,10 +140,7 @@ func (c *claim) mostLocked() int {
 
 // stretch makes the claim cover a size with whatever is free or lendable but for kept, and reports whether it could.
 func (c *claim) stretch(size, kept int) bool {
-	b, loan := c.budget, 0
-	if b.lendable != nil {
-		loan = b.lendable()
-	}
+	b, loan := c.budget, c.budget.loanRoom(pausedQuarters)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	more := max(size-b.least-c.extra, 0)
@@ -134,17 +154,20 @@ func (c *claim) stretch(size, kept int) bool {
 
 // resize returns how large the buffer may be. What it still holds from a larger size stays counted.
 func (c *claim) resize(want, held int) (size int) {
-	b := c.budget
+	b, room := c.budget, c.budget.loanRoom(usualQuarters)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	size = min(max(want, b.least), c.mostLocked())
+	own := c.mostOwn()
+	size = min(max(want, b.least), c.withLoan(own, room))
 	extra, bound := max(c.extraFor(size), min(c.extraFor(held), c.extra)), 0
+	borrowed := max(c.extraFor(size)-c.extraFor(own), min(extra-c.extraFor(own), c.borrowed), 0)
 	c.pledge(0)
 	if open := want+held > 0; c.binding && open {
-		bound, extra = extra, max(extra, leastStep)
+		bound, extra = extra-borrowed, max(extra, leastStep)
 		c.pledge(pledgedRoom - extra)
 	}
-	b.used, c.extra = b.used-c.extra+extra, extra
+	b.used += extra - borrowed - (c.extra - c.borrowed)
+	b.borrowed, c.extra, c.borrowed = b.borrowed-c.borrowed+borrowed, extra, borrowed
 	b.bound, c.bound = b.bound-c.bound+bound, bound
 	return size
 }

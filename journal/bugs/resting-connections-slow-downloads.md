@@ -1,6 +1,6 @@
 # Resting plain connections slow an exit's later downloads
 
-Status: open
+Status: partly fixed
 
 **Found by** the referee, on which `peak` for 20 s left one attachment unanswered on each of seeds 7704 and 7706.
 
@@ -27,8 +27,12 @@ We chose the limit on those seeds. On a new one, 7791 for 60 s, the p99 was 7.9 
 **Wrong guesses.** We first suspected a large file on a slow exit, and a relay's limit for bulk. But no file has over 2 MB, and in 30 replays of the two scenarios the longest took 16 s.
 The replay cannot show this bug, since its TCP drops nothing that a window has let in, and so keeps no claims.
 
-**Why it stays.** The limit only puts it off. A cure must let resting connections share their memory, and still find room for all that they were offered if their clients pause together.
+**A loan.** With 283 connections resting, that exit had 38,000 places for circuits, whose memory for sockets lay unused. A plain download that the budget cannot give the usual buffer of 128 KiB now borrows it from those places, until half of them are taken or lent. Every offered byte still has its memory, so no paused download is put at risk.
+The least buffer now comes after 3,016 resting downloads in the unit test, and the connections that are open by then keep theirs. The price is that such an exit admits up to half as many circuits, until those connections close.
+Refusing plain connections past that point was rejected, since resting ones may stay for ever, and an exit of 128 MiB would soon take no more.
+
+**Why it stays.** The limit and the loan only put it off. A cure must let resting connections share their memory, and still find room for all that they were offered if their clients pause together.
 No cure can do both. An exit cannot know that a download is about to end, so each ends with its last window open, and the offered bytes grow with the number of resting connections.
 An exit can keep later windows small, as it does, or offer more than it has and risk [resets](paused-download-is-reset.md). Slowness is the lesser harm, and it ends when those connections close.
 
-**Test.** `TestKnownBugRestingConnectionsSlowDownloads`. `TestLargeBuffersAtRestLeaveRoomForMoreDownloads` holds what has been gained.
+**Test.** `TestKnownBugRestingConnectionsSlowDownloads`. `TestLargeBuffersAtRestLeaveRoomForMoreDownloads` and `TestRestingDownloadsBorrowFromCircuitsThatHaveNotCome` hold what has been gained.

@@ -1,14 +1,16 @@
-# With epochs of seconds, a silence can outlast its relays' listing
+# With epochs of seconds, a silence could outlast its relays' listing
 
-Status: open
+Status: fixed
 
 **Found by** the model that checked the promises under faults, in [a run with epochs of 12 s](../promises-under-faults.md). All entries were silent for 270 s, and open connections ended.
 
 **Cause.** Legs must be built again after a long silence. Clients and relays build them only through relays of the last, the current or the next consensus, or to an exit that has departed. Three short epochs drop a silent relay from all of those.
 If no other entry or middle is listed, the lease runs out before one is listed again.
 
-**What holds.** An epoch of five minutes or more outlasts the lease, so a relay that falls silent stays known. `TestACircuitOutlivesASilenceThatUnlistsItsRelays` holds that for the entry, every middle and the exit, and passed without a change.
+An epoch of five minutes or more outlasts the lease, so there a relay that falls silent stayed known.
 
-**Why it stays.** It takes epochs that only test networks have, and the silence of a whole position. A cure would have all clients and relays keep a consensus by its age as well as by its number, and so accept an excluded relay for many epochs.
+**Fix.** A tracker still finds a relay for five minutes after a consensus has left it out, however many epochs pass. With epochs of an hour the previous consensus already did that for an hour, so short epochs now behave like long ones. New paths are drawn from the consensus in force, as before.
 
-**Test.** `TestKnownBugSilenceOutlastsTheListing`.
+**Test.** `TestACircuitOutlivesASilenceOfManyShortEpochs` was the expected failure. `TestACircuitOutlivesItsExitsListing` now waits those five minutes too, so that it still needs the memory of departed exits.
+
+**Cost.** With short epochs, a relay that has been excluded can open links for five minutes, where it could for one epoch. A node that restarts meanwhile forgets the relays that have left, apart from exits.

@@ -59,11 +59,20 @@ func TestKnownBugExitConfirmsEntry(t *testing.T) {
 	})
 }
 
+// The exit is nearly full before any vanishes, so it has no places to lend and nobody to refuse.
 func TestKnownBugVanishedClients(t *testing.T) {
 	t.Parallel()
 	Simulate(t, smallExit(), func(t *testing.T, n *Network) {
-		if downloadAfterVanishings(t, n, 200) > 5*time.Second {
-			t.Error("the newcomer is slow")
+		address, clients := n.hostEndless(), make([]downloader, 500)
+		for i := range clients {
+			clients[i] = n.newDownloader(t, address)
+			testkit.Must(0, clients[i].Established(t.Context()))
+		}
+		for _, d := range clients[:200] {
+			testkit.Must(0, d.vanish())
+		}
+		if clients[200].timeMegabyte(t, n) > 5*time.Second {
+			t.Error("an open circuit is slow")
 		}
 	})
 }

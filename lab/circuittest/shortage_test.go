@@ -1,11 +1,15 @@
 package circuittest
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
 	"time"
 
+	"lanternpost/internal/base/reason"
+	"lanternpost/internal/circuit/client"
+	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/testkit"
 	"lanternpost/lab/netem"
 )
@@ -50,28 +54,58 @@ func TestUploadsKeepAnEntryWithinItsMemory(t *testing.T) {
 	})
 }
 
-// downloadAfterVanishings returns how long a megabyte takes, once so many clients have vanished in mid-download.
-func downloadAfterVanishings(t *testing.T, n *Network, clients int) time.Duration {
-	address := n.Host(func(c net.Conn) {
-		for err, piece := error(nil), make([]byte, 32<<10); err == nil; {
+// downloader is a client with a plain connection to a destination that sends without end, once it is asked.
+type downloader struct {
+	*client.Conn
+	line *netem.Link
+}
+
+func (n *Network) hostEndless() string {
+	return n.Host(func(c net.Conn) {
+		piece := make([]byte, 32<<10)
+		for _, err := c.Read(piece); err == nil; {
 			_, err = c.Write(piece)
 		}
 	})
-	download := func(size int64) *netem.Link {
-		s, line := n.newSession()
-		conn := dial(t, s, address)
-		_ = conn.SetDeadline(time.Time{})
-		testkit.Must(io.CopyN(io.Discard, conn, size))
-		return line
+}
+
+func (n *Network) newDownloader(t *testing.T, address string) downloader {
+	s, line := n.newSession()
+	conn := dial(t, s, address)
+	_ = conn.SetDeadline(time.Time{})
+	return downloader{conn, line}
+}
+
+func (d downloader) fetch(size int64) error {
+	_, err := d.Write([]byte{0})
+	if err == nil {
+		_, err = io.CopyN(io.Discard, d, size)
 	}
-	for range clients {
-		download(20_000).Set(netem.Settings{Mbit: 200, CutIn: true, CutOut: true})
-		time.Sleep(200 * time.Millisecond)
-	}
+	return err
+}
+
+// vanish cuts the client off in mid-download, unless the exit refuses it.
+func (d downloader) vanish() error {
+	err := d.fetch(20_000)
+	d.line.Set(netem.Settings{Mbit: 200, CutIn: true, CutOut: true})
+	time.Sleep(200 * time.Millisecond)
+	return err
+}
+
+func (d downloader) timeMegabyte(t *testing.T, n *Network) time.Duration {
 	began := time.Now()
-	download(1_000_000)
+	testkit.Must(0, d.fetch(1_000_000))
 	t.Logf("%v, with %d KiB of cells", time.Since(began), n.Nodes[1].Stats().CellBytes>>10)
 	return time.Since(began)
+}
+
+// downloadAfterVanishings returns how long a megabyte takes, once so many clients have vanished in mid-download.
+func downloadAfterVanishings(t *testing.T, n *Network, clients int) time.Duration {
+	address := n.hostEndless()
+	for range clients {
+		testkit.Must(0, n.newDownloader(t, address).vanish())
+	}
+	return n.newDownloader(t, address).timeMegabyte(t, n)
 }
 
 func smallExit() []Spec {
@@ -94,6 +128,44 @@ func TestALatecomerKeepsItsWindowAfterMoreHaveVanished(t *testing.T) {
 	Simulate(t, smallExit(), func(t *testing.T, n *Network) {
 		if downloadAfterVanishings(t, n, 120) > 5*time.Second {
 			t.Error("the newcomer is slow")
+		}
+	})
+}
+
+func TestAnExitMakesUpForTheCellsOfClientsThatHaveVanished(t *testing.T) {
+	t.Parallel()
+	Simulate(t, smallExit(), func(t *testing.T, n *Network) {
+		if downloadAfterVanishings(t, n, 200) > 5*time.Second {
+			t.Error("the newcomer is slow")
+		}
+	})
+}
+
+func TestAnExitRefusesNewDownloadsBeforeVanishedOnesSlowItsOpenOnes(t *testing.T) {
+	t.Parallel()
+	Simulate(t, smallExit(), func(t *testing.T, n *Network) {
+		address := n.hostEndless()
+		open := n.newDownloader(t, address)
+		var err error
+		for gone := 0; err == nil; gone++ {
+			if err = n.newDownloader(t, address).vanish(); gone == 400 {
+				t.Fatal("none was refused")
+			}
+		}
+		if !errors.Is(err, reason.Overloaded) {
+			t.Errorf("a newcomer was told: %v", err)
+		}
+		if open.timeMegabyte(t, n) > 5*time.Second {
+			t.Error("the open circuit is slow")
+		}
+		if stats := n.Nodes[1].Stats(); stats.CellBytes+stats.ExitCircuits*(12<<10) > 24<<20 {
+			t.Errorf("its cells and circuits have passed their parts of the memory: %+v", stats)
+		}
+		s, _ := n.newSession()
+		echo(t, connect(t, s, n.Host(echoStream)), 300, nil)
+		time.Sleep(onion.Hold)
+		if n.newDownloader(t, address).timeMegabyte(t, n) > 5*time.Second {
+			t.Error("the exit has not recovered")
 		}
 	})
 }

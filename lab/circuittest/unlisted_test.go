@@ -13,7 +13,7 @@ import (
 	"lanternpost/internal/testkit"
 )
 
-// unlist passes some epochs without some relays. After three, no tracker knows them.
+// unlist passes some epochs without some relays. After three, no consensus that a tracker holds has them.
 func (n *Network) unlist(epochs int, nodes []*Node, others ...*directory.Tracker) {
 	for range epochs {
 		doc := n.edited(2, time.Now(), func(*consensus.Relay) {})
@@ -33,6 +33,8 @@ func TestACircuitOutlivesItsExitsListing(t *testing.T) {
 	Simulate(t, spread(Standard(20, 1)), func(t *testing.T, n *Network) {
 		conn := n.dialHosted(t)
 		n.unlist(3, n.Nodes[1:2])
+		time.Sleep(directory.LeaverMemory)
+		_ = conn.SetDeadline(time.Now().Add(30 * time.Second))
 		n.Nodes[0].Restart()
 		echo(t, conn, 3000, nil)
 	})
@@ -69,6 +71,8 @@ func TestACircuitToAnUnlistedExitOutlivesItsMiddlesRestarts(t *testing.T) {
 
 // The authorities vote during the silence, and will list the relays again only in the next epoch.
 func TestACircuitOutlivesASilenceThatUnlistsItsRelays(t *testing.T) { outliveUnlisting(t, 1) }
+
+func TestACircuitOutlivesASilenceOfManyShortEpochs(t *testing.T) { outliveUnlisting(t, 3) }
 
 func outliveUnlisting(t *testing.T, epochs int) {
 	t.Helper()

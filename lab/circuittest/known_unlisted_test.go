@@ -1,7 +1,0 @@
-//go:build knownbugs
-
-package circuittest
-
-import "testing"
-
-func TestKnownBugSilenceOutlastsTheListing(t *testing.T) { outliveUnlisting(t, 3) }
