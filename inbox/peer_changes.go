@@ -21,8 +21,13 @@ func (in *Inbox) AddPeer(ctx context.Context, peer, zone string) error {
 }
 
 // RemovePeer has a machine's copies moved to the others, and returns before they are. The machine then erases its store, and never serves again.
-// [Config.CheckRemoval] tells whether sources can do without it.
+// It refuses what [Config.CheckRemoval] does.
 func (in *Inbox) RemovePeer(ctx context.Context, peer string) error {
+	if all, err := in.Replicas(ctx); err != nil {
+		return err
+	} else if err := in.checkRemoval(ctx, all.Machines, peer); err != nil {
+		return fmt.Errorf("%w: %w", errBadRequest, err)
+	}
 	return in.changePeers(ctx, func(m plan.Map) (plan.Map, error) { return m.Remove(withPeerPort(peer)) })
 }
 
@@ -116,18 +121,18 @@ func (r *Remote) changePeers(ctx context.Context, change string, query url.Value
 // CheckRemoval refuses to remove the only one of the machines to which the inbox's address leads, since new sources know no other.
 func (c Config) CheckRemoval(ctx context.Context, machines []MachineStatus, peer string) error {
 	address := cmp.Or(c.MoveTo, c.Address)
-	reached, needed := resolve(ctx, address), false
-	for _, m := range machines {
+	reached := resolve(ctx, address)
+	isReached := func(m MachineStatus) bool {
 		own := cmp.Or(m.OwnAddress, c.placeOf(m.Peer))
-		if !strings.EqualFold(own, address) && !slices.ContainsFunc(resolve(ctx, own), func(a netip.AddrPort) bool { return slices.Contains(reached, a) }) {
-			continue
-		} else if m.Peer == withPeerPort(peer) {
-			needed = true
-		} else if m.State == string(plan.Active) && !m.Silent {
-			return nil
-		}
+		return strings.EqualFold(own, address) || reached != nil && slices.ContainsFunc(resolve(ctx, own), func(a netip.AddrPort) bool { return slices.Contains(reached, a) })
 	}
-	if needed {
+	isNeeded := func(m MachineStatus) bool {
+		return m.Peer == withPeerPort(peer) && m.State != string(plan.Leaving) && isReached(m)
+	}
+	standsIn := func(m MachineStatus) bool {
+		return m.Peer != withPeerPort(peer) && m.State == string(plan.Active) && !m.Silent && isReached(m)
+	}
+	if slices.ContainsFunc(machines, isNeeded) && !slices.ContainsFunc(machines, standsIn) {
 		return fmt.Errorf("sources know the inbox as %s, which is that machine. First point that name at another. "+
 			"Or set address and move_to to another's on every machine, restart them one at a time, and publish the new address", address)
 	}

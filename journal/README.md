@@ -100,6 +100,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [A stream is a conversation in memory](stream-in-memory.md)
 - [Tips that the operator cannot read](sealed-tips.md)
 - [Hybrid keys, and a lost laptop](newsroom-keys.md)
+- [Twelve defaults from which only a note or an option protected](safe-defaults.md)
 - [A page in place of the terminal](source-page.md)
 - [Returning with seven words](codename.md)
 - [A letter's name and outcome depend on nothing that changes](lasting-names.md)

@@ -39,6 +39,7 @@ printf 'nameserver 127.0.0.1\n' >resolv.conf && mount --bind resolv.conf /etc/re
 lanternpost testnet up --scenario "$here/scenario" --epoch 10m >up.log 2>&1 || { cat up.log; exit 1; }
 await "a network file" lanternpost network-file --network .testnet/network.toml --out network.toml
 inbox=$(lanternpost testnet status | grep -oE -m 1 '[0-9a-f]{64}@[0-9.:]+') desk=.testnet/hosts/destination0/disk
+export LANTERNPOST_SEND_FROM=0.0.0.0
 start lanternpost bridge
 bridge_pid=$!
 

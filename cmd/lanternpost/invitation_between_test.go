@@ -14,10 +14,10 @@ func TestAnInvitationDoesNotReplaceAPageThatHoldsOne(t *testing.T) {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("", "inbox", "init", "--address", testkit.ServerAddress())
 	n.run("", "reporter", "init", "alice")
-	n.run("", "inbox", "invite", "alice.card", "--out", "tips.html")
+	n.run("", "inbox", "invite", "--irrevocable", "alice.card", "--out", "tips.html")
 	page := filepath.Join(n.dir, "tips.html")
 	n.check(os.WriteFile(page, append([]byte("<h1>Tips</h1>"), testkit.Must(os.ReadFile(page))...), 0o600))
-	n.run("error.*is not an invitation", "inbox", "invite", "alice.card", "--out", "tips.html")
+	n.run("error.*is not an invitation", "inbox", "invite", "--irrevocable", "alice.card", "--out", "tips.html")
 }
 
 func TestAnInvitationFromBetweenTwoChangesOfKeyKeepsWorking(t *testing.T) {
@@ -41,14 +41,14 @@ func invitedBetweenTwoKeysFor(t *testing.T, whom string) newsroom {
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())
 	n.run("", "reporter", "init", "alice")
-	n.run("", "inbox", "invite", whom)
-	n.run("", "inbox", "invite", whom, "--out", "first.txt")
+	n.run("", "inbox", "invite", "--irrevocable", whom)
+	n.run("", "inbox", "invite", "--irrevocable", whom, "--out", "first.txt")
 	stop := n.start("inbox", "run")
 	n.awaitBytes(0)
 	n.run("Saved", "send", "-i", "invitation.txt", "one")
 	stop()
 	n.run("", "inbox", "rotate-key")
-	n.run("", "inbox", "invite", whom)
+	n.run("", "inbox", "invite", "--irrevocable", whom)
 	n.run("", "inbox", "rotate-key")
 	n.start("inbox", "run")
 	n.awaitBytes(0)

@@ -20,7 +20,7 @@ func invitedSource(t *testing.T) (o *operator, expect func(want string, steps ..
 	o.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress())
 	o.start("inbox", "run")
 	o.awaitBytes(0)
-	o.shell("lanternpost reporter --dir alice init alice", "lanternpost inbox invite alice/alice.card")
+	o.shell("lanternpost reporter --dir alice init alice", "lanternpost inbox invite --irrevocable alice/alice.card")
 	return o, func(want string, steps ...string) {
 		t.Helper()
 		if output := o.shell(append([]string{`set -e; trap 'kill $! || true' EXIT`}, steps...)...); !regexp.MustCompile("(?s)" + want).MatchString(output) {

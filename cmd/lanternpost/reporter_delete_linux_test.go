@@ -18,7 +18,7 @@ func TestADeletionThatDoesNotAskTakesNoUnreadTip(t *testing.T) {
 	n.awaitBytes(0)
 	n.run("", "reporter", "init", "alice")
 	n.run("", "inbox", "token", "add", "alice", "--may-delete")
-	n.run("", "inbox", "invite", "alice.card")
+	n.run("", "inbox", "invite", "--irrevocable", "alice.card")
 	n.run("", "send", "-i", "invitation.txt", "hello")
 	stream := n.run(`\n([0-9a-f]{16}) `, "reporter", "list")[1]
 	n.run("hello", "reporter", "read", stream)
@@ -47,7 +47,7 @@ func TestAReportersDeletionThatDoesNotAskPassesNoHiddenTake(t *testing.T) {
 	n.run("", "reporter", "--dir", "bob", "init", "bob")
 	n.run("", "inbox", "token", "add", "alice", "--may-delete")
 	n.run("", "inbox", "token", "add", "bob", "--out", "bob/inbox.token")
-	n.run("", "inbox", "invite", "alice.card", "bob/bob.card")
+	n.run("", "inbox", "invite", "--irrevocable", "alice.card", "bob/bob.card")
 	n.run("", "reporter", "--dir", "bob", "check", "invitation.txt")
 	dir := filepath.Join(n.dir, "bob")
 	bob := testkit.Must(reporter.OpenDesk(dir, testkit.Must(reporter.Connect(dir)), testkit.Must(reporter.LoadKey(dir, nil))))

@@ -23,14 +23,14 @@ func TestAReportersCommandsTellTheTruthAndLoseNothing(t *testing.T) {
 	n.awaitBytes(0)
 	n.run("", "reporter", "init", "alice")
 	n.run("", "inbox", "token", "add", "alice", "--may-delete")
-	n.run("", "inbox", "invite", "alice.card")
+	n.run("", "inbox", "invite", "--irrevocable", "alice.card")
 	send := []string{"send", "-i", "invitation.txt", "--key", "once", "a tip"}
 	n.run("", send...)
 	stream := n.run(`\n([0-9a-f]{16}) `, "reporter", "list")[1]
 
 	step("an invitation replaces no key", func(n newsroom) {
 		n.run("", "reporter", "--dir", "bob", "init", "bob")
-		n.run("error.*is not an invitation", "inbox", "invite", "alice.card", "--out", "bob/reporter.key")
+		n.run("error.*is not an invitation", "inbox", "invite", "--irrevocable", "alice.card", "--out", "bob/reporter.key")
 	})
 	step("an unsealed reply gets a warning", func(n newsroom) {
 		n.run("", "inbox", "withdraw", stream, n.run(`will not be shown.*Its ref is (\S+)\.`, "inbox", "reply", stream, "hello")[1])
@@ -38,7 +38,7 @@ func TestAReportersCommandsTellTheTruthAndLoseNothing(t *testing.T) {
 	n.run("", "reporter", "reply", stream, "thanks")
 	step("every copy of a tip can be deleted", func(n newsroom) {
 		n.run("", "reporter", "--dir", "carol", "init", "carol") // a repeat that is for one reporter is saved again
-		n.run("", "inbox", "invite", "alice.card", "carol/carol.card", "--out", "both.txt")
+		n.run("", "inbox", "invite", "--irrevocable", "alice.card", "carol/carol.card", "--out", "both.txt")
 		n.check(os.WriteFile(filepath.Join(n.dir, "copy.toml"), testkit.Must(os.ReadFile(filepath.Join(n.dir, "conversation.toml"))), 0o600))
 		n.run("", "send", "--conversation", "copy.toml", "-i", "both.txt", "--new-reporters", "--for", "alice", "--key", "once", "a tip")
 		refs := n.run(`ref (\S+)\n +\| a tip.*ref (\S+)\n  The same again as (\S+)\.`, "reporter", "read", stream)
@@ -61,7 +61,7 @@ func TestAReportersCommandsTellTheTruthAndLoseNothing(t *testing.T) {
 		n.run("", "reporter", "list")
 	})
 	step("a conversation takes an invitation with the next key, and no other", func(n newsroom) {
-		n.run("", "inbox", "invite", "alice.card")
+		n.run("", "inbox", "invite", "--irrevocable", "alice.card")
 		forged, _, err := invitation.Read(filepath.Join(n.dir, "invitation.txt"))
 		n.check(err)
 		forged.Inbox = keys.Generate().ID().String() + "@" + place

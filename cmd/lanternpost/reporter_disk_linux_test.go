@@ -19,7 +19,7 @@ func TestAReportersCommandsBearAFailingDisk(t *testing.T) {
 	n.awaitBytes(0)
 	n.run("", "reporter", "init", "alice")
 	n.run("", "inbox", "token", "add", "alice", "--may-delete")
-	n.run("", "inbox", "invite", "alice.card")
+	n.run("", "inbox", "invite", "--irrevocable", "alice.card")
 	n.check(os.WriteFile(filepath.Join(n.dir, "minutes.pdf"), []byte("the minutes"), 0o600))
 	n.run("", "send", "-i", "invitation.txt", "--file", "minutes.pdf", "I am the clerk at Northgate.")
 	stream, into := n.run(`\n([0-9a-f]{16}) `, "reporter", "list")[1], t.TempDir()

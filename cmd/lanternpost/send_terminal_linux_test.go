@@ -18,7 +18,7 @@ import (
 	"lanternpost/lanterntest"
 )
 
-// typed is a send without a key, with a terminal of its own.
+// typed is a command with a terminal of its own.
 type typed struct {
 	*exec.Cmd
 	keyboard *os.File
@@ -33,16 +33,24 @@ func (p *tips) withoutKey(args ...string) *exec.Cmd {
 
 // atTerminal starts a send whose text is piped. answers are typed ahead.
 func (p *tips) atTerminal(answers, text string, args ...string) typed {
+	command := p.withoutKey(append(args, "--no-passphrase", "--to", p.address, "-")...)
+	command.Stdin = strings.NewReader(text)
+	return p.typeAt(command, answers)
+}
+
+// typeAt starts a command at a terminal of its own, which is its input too unless it has one.
+func (n newsroom) typeAt(command *exec.Cmd, answers string) typed {
 	keyboard := testkit.Must(os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0))
-	p.check(unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
+	n.check(unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
 	terminal := testkit.Must(os.OpenFile(fmt.Sprint("/dev/pts/", testkit.Must(unix.IoctlGetInt(int(keyboard.Fd()), unix.TIOCGPTN))), os.O_RDWR|unix.O_NOCTTY, 0))
 	defer terminal.Close()
-	command := p.withoutKey(append(args, "--to", p.address, "-")...)
-	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(text), terminal, terminal
-	command.SysProcAttr.Setctty, command.SysProcAttr.Ctty = true, 1
+	if command.Stdout, command.Stderr = terminal, terminal; command.Stdin == nil {
+		command.Stdin = terminal
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true, Ctty: 1}
 	testkit.Must(keyboard.WriteString(answers))
-	p.check(command.Start())
-	p.Cleanup(func() { _, _, _ = command.Process.Kill(), command.Wait(), keyboard.Close() })
+	n.check(command.Start())
+	n.Cleanup(func() { _, _, _ = command.Process.Kill(), command.Wait(), keyboard.Close() })
 	return typed{command, keyboard}
 }
 

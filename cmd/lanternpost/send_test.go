@@ -56,7 +56,7 @@ func (n newsroom) command(args ...string) *exec.Cmd {
 	command := exec.CommandContext(n.Context(), self, args...)
 	command.Dir = n.dir
 	command.Env = append(os.Environ(), newsroomChild+"=1", "LANTERNPOST_NETWORK="+cmp.Or(n.network, "none.toml"), "LANTERNPOST_INBOX=tips",
-		"HOME="+n.dir, "XDG_CONFIG_HOME="+n.dir)
+		"HOME="+n.dir, "XDG_CONFIG_HOME="+n.dir, "LANTERNPOST_NO_PASSPHRASE=1")
 	return command
 }
 

@@ -126,7 +126,8 @@ func TestABridgeTellsSystemdOnceItForwards(t *testing.T) {
 	t.Parallel()
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("error.*not a loopback address", "bridge", "--plain", "0.0.0.0:0")
-	u := startUnit(n, "bridge", "--websocket", "127.0.0.1:0", "--plain", "127.0.0.1:0")
+	n.run("error.*needs --send-from", "bridge", "--network", "missing.toml")
+	u := startUnit(n, "bridge", "--send-from", "0.0.0.0", "--websocket", "127.0.0.1:0", "--plain", "127.0.0.1:0")
 	u.says("STATUS=waiting")
 	u.says("STATUS=forwarding")
 	u.stop()

@@ -139,11 +139,11 @@ func TestSealedNewsroom(t *testing.T) {
 		do("", line)
 	}
 	do("alice +reads and answers\nbob +reads, answers and deletes", "inbox token list")
-	do("error.*either the reporters' cards", "inbox invite")
-	do("error.*not a reporter's card", "inbox invite a/reporter.key")
-	do("error.*name or a key of another", "inbox invite a/alice.card fake/alice.card")
-	fingerprint := do(`fingerprint +(\S+)`, "inbox invite b/bob.card a/alice.card")[1]
-	do("", "inbox invite b/bob.card fake/alice.card --out swapped.txt")
+	do("error.*either --masthead", "inbox invite")
+	do("error.*not a reporter's card", "inbox invite --irrevocable a/reporter.key")
+	do("error.*name or a key of another", "inbox invite --irrevocable a/alice.card fake/alice.card")
+	fingerprint := do(`fingerprint +(\S+)`, "inbox invite --irrevocable b/bob.card a/alice.card")[1]
+	do("", "inbox invite --irrevocable b/bob.card fake/alice.card --out swapped.txt")
 	do("error.*do not publish", "reporter --dir a check swapped.txt")
 	for _, line := range []string{"reporter --dir fake masthead init", "reporter --dir fake masthead sign a/alice.card", "inbox invite --masthead fake/masthead.json --out signed.txt"} {
 		do("", line)

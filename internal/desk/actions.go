@@ -125,6 +125,8 @@ func (s *Server) postClear(_ http.ResponseWriter, r *http.Request) (any, error) 
 		Marks  map[inbox.StreamID]string `json:"marks"`
 		Delete bool                      `json:"delete"`
 		Ban    bool                      `json:"ban"`
+		// Withdraw goes with Delete.
+		Withdraw bool `json:"withdraw"`
 	}](r.Body)
 	if err != nil {
 		return nil, err
@@ -159,7 +161,9 @@ func (s *Server) postClear(_ http.ResponseWriter, r *http.Request) (any, error) 
 		} else if claim, err := s.desk.Claim(ctx, ids...); err != nil {
 			each(ids, func(inbox.StreamID, string) error { return err })
 		} else {
-			each(ids, func(id inbox.StreamID, mark string) error { return claim.Delete(ctx, id, mark, given.Ban) })
+			each(ids, func(id inbox.StreamID, mark string) error {
+				return claim.Delete(ctx, id, mark, reporter.Also{Ban: given.Ban, Withdraw: given.Withdraw})
+			})
 			claim.Release(ctx)
 		}
 	}

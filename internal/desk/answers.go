@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/base/config"
 	"lanternpost/internal/message"
 	"lanternpost/internal/reporter"
 )
@@ -141,7 +140,7 @@ func (s *Server) postFile(r *http.Request, id inbox.StreamID) (any, error) {
 	return nil, s.send(r.Context(), id, &given, func() (io.Reader, error) { return r.Body, nil }, func() {})
 }
 
-// send takes each part out of an answer once it is saved, and tells of that. It holds the files on disk meanwhile, since sealing reads them several times.
+// send takes each part out of an answer once it is saved, and tells of that.
 func (s *Server) send(ctx context.Context, id inbox.StreamID, a *answer, nextFile func() (io.Reader, error), saved func()) (err error) {
 	if a.Key == "" || a.Text == "" && len(a.Files) == 0 {
 		return fmt.Errorf("%w: it needs a key, and a text or a file", errMalformed)
@@ -150,7 +149,7 @@ func (s *Server) send(ctx context.Context, id inbox.StreamID, a *answer, nextFil
 	}
 	spool, files, err := s.spool(*a, nextFile)
 	if spool != nil {
-		defer func() { err = errors.Join(err, spool.Close(), config.Erase(spool.Name())) }()
+		defer func() { err = errors.Join(err, spool.Close()) }()
 	}
 	if err != nil {
 		return err
@@ -175,26 +174,25 @@ func (s *Server) send(ctx context.Context, id inbox.StreamID, a *answer, nextFil
 }
 
 // spool puts an answer's files on disk, one after another.
-func (s *Server) spool(a answer, nextFile func() (io.Reader, error)) (spool *os.File, files []*reporter.Enclosure, err error) {
+func (s *Server) spool(a answer, nextFile func() (io.Reader, error)) (spool *reporter.Spool, files []*reporter.Enclosure, err error) {
 	if len(a.Files) == 0 {
 		return nil, nil, nil
 	} else if spool, err = s.desk.Spool(); err != nil {
 		return nil, nil, err
 	}
-	var end int64
 	for _, name := range a.Files {
+		var copied io.ReaderAt
 		var size int64
 		content, err := nextFile()
 		if err == nil {
-			size, err = io.Copy(spool, content)
+			copied, size, err = spool.Add(content)
 		}
 		if err != nil && !errors.As(err, new(*os.PathError)) {
 			return spool, nil, errCutOff
 		} else if err != nil {
 			return spool, nil, err
 		}
-		files = append(files, &reporter.Enclosure{Attachment: inbox.Attachment{Name: name, Size: size}, Key: a.Key, Content: io.NewSectionReader(spool, end, size)})
-		end += size
+		files = append(files, &reporter.Enclosure{Attachment: inbox.Attachment{Name: name, Size: size}, Key: a.Key, Content: copied})
 	}
 	return spool, files, nil
 }

@@ -34,6 +34,7 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	n := newNewsroom(t)
 	a, b := n.seat(alice, true), n.seat(bob, false)
 	testkit.Must(0, os.WriteFile(filepath.Join(a.dir, ".reply-1"), []byte("our terms"), 0o600)) // as a killed program leaves it
+	a.reopen()
 	server, stop := a.serve()
 	tab := visit(t, server)
 	tab.Sees("No tips yet")

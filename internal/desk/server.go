@@ -72,7 +72,6 @@ func explain(err error) string {
 // Serve keeps the desk up to date and serves its page, until ctx ends.
 func (s *Server) Serve(ctx context.Context) error {
 	s.life = ctx
-	s.desk.RemoveSpools()
 	return errors.Join(s.ServeWhile(ctx, s.calls(), s.follow), s.desk.Save())
 }
 

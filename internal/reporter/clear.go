@@ -13,6 +13,7 @@ import (
 var (
 	ErrChanged     = errors.New("something has come or gone since you looked, so nothing was done")
 	ErrOnlyWaiting = errors.New("it has no tip left, and a reply stays until the source has fetched it or you withdraw it")
+	ErrRepliesStay = errors.New("its tips are deleted, but some of its replies stay, which only their writers or the inbox's operator can withdraw")
 	errCannotBan   = fmt.Errorf("a ban needs one of the source's tips and none is left, so nothing was done%.0w", ErrNoTip)
 )
 
@@ -61,11 +62,18 @@ func (d *Desk) Delete(ctx context.Context, id inbox.StreamID, mark string, ban b
 		return err
 	}
 	defer claim.Release(ctx)
-	return claim.Delete(ctx, id, mark, ban)
+	return claim.Delete(ctx, id, mark, Also{Ban: ban})
+}
+
+// Also is what a deletion does before it takes the tips.
+type Also struct {
+	Ban bool
+	// Withdraw takes the replies that the source has not confirmed, as a codename never does.
+	Withdraw bool
 }
 
 // Delete is [Desk.Delete] for one of the claim's sources.
-func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, ban bool) error {
+func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, also Also) error {
 	if mark == "" {
 		return ErrChanged
 	}
@@ -85,7 +93,7 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, ban 
 		return doubt
 	}
 	if err := c.Step(ctx, t, func() error {
-		if ban {
+		if also.Ban {
 			if err := t.ban(ctx, true); err != nil {
 				return err
 			}
@@ -94,12 +102,15 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, ban 
 	}); err != nil {
 		return err
 	}
+	own, waiting := 0, history.waiting()
+	if also.Withdraw {
+		if waiting, err = c.Withdraw(ctx, t, waiting); err != nil {
+			return err
+		}
+	}
 	var refusal error // of one tip, which must not keep the others
-	own, waiting := 0, 0
 	for _, e := range history.Entries {
-		if e.isWaiting() {
-			waiting++
-		} else if e.Kind == KindTip && e.isOwn {
+		if e.Kind == KindTip && e.isOwn {
 			own++
 			if err := c.Step(ctx, t, func() error { return t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref) }); errors.Is(err, inbox.ErrForbidden) {
 				refusal = err
@@ -110,10 +121,43 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, ban 
 	}
 	if err := cmp.Or(refusal, history.unlisted); err != nil {
 		return err
-	} else if own == 0 && waiting > 0 {
+	} else if own == 0 && waiting != nil && !also.Withdraw {
 		return ErrOnlyWaiting
+	} else if err := t.FinishDeleting(ctx, others); err != nil || waiting == nil || !also.Withdraw {
+		return err
 	}
-	return t.FinishDeleting(ctx, others)
+	return ErrRepliesStay
+}
+
+func (h History) waiting() (replies []inbox.Reply) {
+	for _, e := range h.Entries {
+		if e.isWaiting() {
+			replies = append(replies, *e.Reply)
+		}
+	}
+	return replies
+}
+
+// Waiting returns the replies that this reporter can read, and that the source has not confirmed.
+func (t *Thread) Waiting(ctx context.Context) ([]inbox.Reply, error) {
+	var h History
+	if t.addAnswers(ctx, &h, true); h.Unread != nil && !isDamage(h.Unread) {
+		return nil, h.Unread
+	}
+	return h.waiting(), nil
+}
+
+// Withdraw returns those of some replies that the inbox refuses to give up. Call it before the tips go, since a colleague's reply takes their proofs.
+func (c *Claim) Withdraw(ctx context.Context, t *Thread, replies []inbox.Reply) (refused []inbox.Reply, _ error) {
+	for _, reply := range replies {
+		err := c.Step(ctx, t, func() error { return t.provingTips(t.replyProof(reply)).Withdraw(ctx, t.stream, reply.Ref) })
+		if errors.Is(err, inbox.ErrForbidden) || errors.Is(err, inbox.ErrShared) {
+			refused = append(refused, reply)
+		} else if err != nil && !errors.Is(err, inbox.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return refused, nil
 }
 
 // FinishDeleting deletes the notes about the stream that this reporter can open. Call it once the tips are gone, whose keys they may hold.

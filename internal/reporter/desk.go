@@ -2,7 +2,6 @@ package reporter
 
 import (
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -79,6 +78,7 @@ func OpenDesk(dir string, remote *inbox.Remote, key *seal.Key) (*Desk, error) {
 	}
 	d := NewDesk(remote, key, colleagues...)
 	d.dir, d.former = dir, without(slices.Concat(colleagues, former), d.Colleagues)
+	d.removeSpools()
 	return d, d.loadIndex()
 }
 
@@ -95,17 +95,6 @@ func (d *Desk) Folder(id inbox.StreamID) (string, error) {
 		return "", err
 	}
 	return folder, config.MakeDir(folder)
-}
-
-// Spool returns a private file for a reply's content. The caller erases it.
-func (d *Desk) Spool() (*os.File, error) { return os.CreateTemp(d.dir, spoolFiles) }
-
-// RemoveSpools removes those that a killed program has left. A program that has one open can still read it.
-func (d *Desk) RemoveSpools() {
-	names, _ := fs.Glob(os.DirFS(d.dir), spoolFiles) // the pattern is sound
-	for _, name := range names {
-		_ = os.Remove(filepath.Join(d.dir, name)) // which Windows refuses while it is open
-	}
 }
 
 // Version returns a number that grows with each change of the index, and a channel that is closed at the next.

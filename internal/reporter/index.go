@@ -26,6 +26,7 @@ const (
 	indexRules = 1
 	// savingPatience ends the wait for a program that was stopped while it saved.
 	savingPatience = 10 * time.Second
+	savingLock     = "saving"
 )
 
 // index is what a desk keeps between runs. All of it but Private and the marks of what was read can be made again from the inbox.
@@ -93,6 +94,7 @@ func (d *Desk) readIndex() (index, error) {
 func (d *Desk) Save() error {
 	d.saving.Lock()
 	defer d.saving.Unlock()
+	config.WipeAbandoned(d.indexPath(), savingLock) // which may have words that have since been deleted
 	if err := d.takeInOthers(); err != nil {
 		return err
 	} else if version, _ := d.Version(); version == d.saved {
@@ -100,7 +102,7 @@ func (d *Desk) Save() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), savingPatience)
 	defer cancel()
-	unlock, err := config.Lock(ctx, d.indexPath(), "saving")
+	unlock, err := config.Lock(ctx, d.indexPath(), savingLock)
 	if err == nil {
 		defer unlock()
 		err = d.takeInOthers()

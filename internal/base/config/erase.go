@@ -76,6 +76,17 @@ func EraseUnfinished(path string) error {
 	return WipeLeftovers(path)
 }
 
+// WipeAbandoned is EraseUnfinished for a file whose writers hold the lock of that name. It waits for none, so call it again and again.
+func WipeAbandoned(path, lock string) {
+	target, _ := Target(path) // reading the file tells of any failure
+	if leftovers, _ := hiddenFiles(target, unfinished); leftovers == nil {
+		return
+	} else if unlock, _ := TryLock(target, lock); unlock != nil {
+		defer unlock()
+		_ = WipeLeftovers(target) // or else the next call does
+	}
+}
+
 // WipeLeftovers is EraseUnfinished for a caller that keeps other writers away itself.
 func WipeLeftovers(path string) error {
 	leftovers, err := hiddenFiles(path, unfinished)

@@ -10,6 +10,11 @@ import (
 	"lanternpost/internal/base/config"
 )
 
+var (
+	errNoTerminal      = errors.New("a passphrase is needed, and there is no terminal to ask on: use --passphrase-file")
+	errEmptyPassphrase = errors.New("the passphrase is empty")
+)
+
 // ReadPassphrase takes the one line of file, or asks if that is "".
 func ReadPassphrase(ctx context.Context, file, prompt string) (passphrase string, err error) {
 	switch {
@@ -18,18 +23,27 @@ func ReadPassphrase(ctx context.Context, file, prompt string) (passphrase string
 	case IsTerminal(os.Stderr):
 		passphrase, err = AskSecret(ctx, prompt)
 	default:
-		err = errors.New("a passphrase is needed, and there is no terminal to ask on: use --passphrase-file")
+		err = errNoTerminal
 	}
 	passphrase = strings.TrimSpace(passphrase)
 	switch {
 	case err != nil:
 		return "", err
 	case passphrase == "":
-		return "", errors.New("the passphrase is empty")
+		return "", errEmptyPassphrase
 	case strings.ContainsAny(passphrase, "\r\n"):
 		return "", fmt.Errorf("%s has several lines, and a passphrase is one", file)
 	}
 	return passphrase, nil
+}
+
+// DefaultPassphrase is NewPassphrase for a command that has --no-passphrase.
+func DefaultPassphrase(ctx context.Context, file string) (string, error) {
+	passphrase, err := NewPassphrase(ctx, file)
+	if file == "" && (errors.Is(err, errNoTerminal) || errors.Is(err, errEmptyPassphrase)) {
+		err = fmt.Errorf("%w. Only if whoever gets this disk may have the keys, give --no-passphrase", err)
+	}
+	return passphrase, err
 }
 
 // NewPassphrase asks twice, since a slip would lock its owner out for good.

@@ -68,13 +68,26 @@ func interruptible[T any](ctx context.Context, read func() (T, error)) (none T, 
 
 // Confirm asks on standard input, and fails unless the answer is yes.
 func Confirm(ctx context.Context, question string) error {
-	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
-	answer, _ := interruptible(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
-	switch strings.ToLower(strings.TrimSpace(answer)) {
-	case "y", "yes":
-		return nil
+	if agreed, _ := Agrees(ctx, question); !agreed {
+		return errors.New("nothing was deleted")
 	}
-	return errors.New("nothing was deleted")
+	return nil
+}
+
+// Agrees asks on standard input, and takes any answer but yes for no.
+func Agrees(ctx context.Context, question string) (bool, error) {
+	answer, err := AskLine(ctx, question+" [y/N]")
+	return strings.EqualFold(answer, "y") || strings.EqualFold(answer, "yes"), err
+}
+
+// AskLine asks on standard input, which must be a terminal, since what follows the line may be read too.
+func AskLine(ctx context.Context, question string) (string, error) {
+	fmt.Fprintf(os.Stderr, "%s ", question)
+	answer, err := interruptible(ctx, func() (string, error) { return bufio.NewReader(os.Stdin).ReadString('\n') })
+	if err != nil {
+		err = ErrInterrupted
+	}
+	return strings.TrimSpace(answer), err
 }
 
 // openTerminal opens the terminal itself, since standard input may hold a message.

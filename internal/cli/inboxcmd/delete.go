@@ -15,15 +15,22 @@ import (
 	"lanternpost/internal/reporter"
 )
 
+var errWithdrawNeedsStream = errors.New("--withdraw goes only with a stream")
+
 // deletionsAtOnce lets deletions share their syncs, and is half of the fewest connections that the API takes.
 const deletionsAtOnce = 8
+
+type withdrawFlag struct {
+	Withdraw bool `help:"Also withdraw the replies that the stream's source has not confirmed, as a codename never does."`
+}
 
 type inboxDeleteCommand struct {
 	Stream   string   `arg:"" optional:"" help:"The start of the stream's ID."`
 	Message  []string `placeholder:"REF" help:"Delete only this message or attachment. May be repeated."`
 	Consumer string   `placeholder:"NAME" help:"Only forget what this consumer has read."`
 	Yes      bool     `short:"y" help:"Do not ask."`
-	Through  *string  `hidden:""`
+	withdrawFlag
+	Through *string `hidden:""`
 }
 
 func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) error {
@@ -34,6 +41,8 @@ func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) erro
 		return c.deleteStream(ctx, parent)
 	case stream || messages == consumer:
 		return errors.New("name one of a stream, --message and --consumer")
+	case c.Withdraw:
+		return errWithdrawNeedsStream
 	}
 	remote, err := parent.connect()
 	if err != nil {
@@ -95,19 +104,46 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) er
 		}
 		messages = append(messages, reporter.Target{Ref: m.Ref, IsFile: m.Attachment != nil, Remote: remote})
 	}
-	extent, err := c.confirm(ctx, id, messages)
+	waiting, unlisted := reporter.Replies(ctx, remote, id)
+	if waiting = slices.DeleteFunc(waiting, func(r inbox.Reply) bool { return r.Taken }); unlisted != nil && c.Withdraw {
+		return unlisted
+	}
+	extent, err := c.confirm(ctx, id, messages, len(waiting))
 	if err != nil {
 		return err
 	} else if err := remote.DeleteAllButMessages(ctx, id); err != nil {
 		return err
-	} else if err := deleteAll(ctx, messages); err != nil { // which spares one that has come since
+	}
+	for ; c.Withdraw && len(waiting) > 0; waiting = waiting[1:] {
+		if err := remote.Withdraw(ctx, id, waiting[0].Ref); err != nil && !errors.Is(err, inbox.ErrNotFound) {
+			return err
+		}
+	}
+	if err := deleteAll(ctx, messages); err != nil { // which spares one that has come since
 		return err
 	}
-	return console.PrintLine("Deleted %s.", extent)
+	return printDeleted(extent, len(waiting))
 }
 
-// confirm asks if need be, and returns the words for what is to go.
-func (c *inboxDeleteCommand) confirm(ctx context.Context, id inbox.StreamID, messages []reporter.Target) (extent string, _ error) {
+func showWaiting(replies int) string {
+	if replies == 1 {
+		return "1 reply that the source has not confirmed"
+	}
+	return fmt.Sprintf("%d replies that the source has not confirmed", replies)
+}
+
+const codenamesReplies = "A codename confirms none, so whoever learns its words can go on reading them."
+
+func printDeleted(extent string, waiting int) error {
+	err := console.PrintLine("Deleted %s.", extent)
+	if waiting > 0 {
+		fmt.Fprintf(os.Stderr, "Left %s. %s To take them too, add --withdraw.\n", showWaiting(waiting), codenamesReplies)
+	}
+	return err
+}
+
+// confirm asks if need be, and returns the words for what is to go. The user may choose to withdraw the replies that wait, which sets Withdraw.
+func (c *inboxDeleteCommand) confirm(ctx context.Context, id inbox.StreamID, messages []reporter.Target, waiting int) (extent string, err error) {
 	files := 0
 	for _, m := range messages {
 		if m.IsFile {
@@ -118,7 +154,14 @@ func (c *inboxDeleteCommand) confirm(ctx context.Context, id inbox.StreamID, mes
 	switch {
 	case c.Yes:
 	case console.IsTerminal(os.Stdin):
-		return extent, console.Confirm(ctx, "Delete "+extent+", with its unfinished uploads and your replies, for good?")
+		replies := "the received replies"
+		if c.Withdraw {
+			replies = "all replies"
+		}
+		if err = console.Confirm(ctx, "Delete "+extent+", with its unfinished uploads and "+replies+", for good?"); err == nil && waiting > 0 && !c.Withdraw {
+			c.Withdraw, err = console.Agrees(ctx, fmt.Sprintf("It has %s. %s Withdraw them too?", showWaiting(waiting), codenamesReplies))
+		}
+		return extent, err
 	case len(strings.TrimSpace(c.Stream)) < shortDigits:
 		return extent, fmt.Errorf("this would delete %s: add --yes, or give the whole ID", extent)
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -102,17 +103,40 @@ func (c *inboxInitCommand) Validate() error {
 	return nil
 }
 
-func (c *inboxInitCommand) Run(parent *inboxCommand) error {
+func (c *inboxInitCommand) Run(ctx context.Context, parent *inboxCommand) (err error) {
 	if parent.hasAuthoritysKey() {
 		return fmt.Errorf("the key in %s is an authority's; give the inbox a folder of its own with --dir", parent.Dir)
 	}
+	var retention inbox.Duration
+	if console.IsTerminal(os.Stdin) && console.IsTerminal(os.Stdout) && console.IsTerminal(os.Stderr) && !parent.hasInbox() {
+		if retention, err = askRetention(ctx); err != nil {
+			return err
+		}
+	}
 	address, err := inbox.Init(parent.Dir, inbox.InitOptions{
 		Listen: c.Listen, Address: c.Address, API: c.API, PlainAPI: c.PlainAPI, Reporters: c.Reporters, Peers: c.Peers, Shards: c.Shards, HealAfter: c.HealAfter,
+		Retention: retention,
 	})
 	if err == nil {
 		err = console.PrintLine("%s", address)
 	}
 	return err
+}
+
+// longestRetention, in days, fits a Duration.
+const longestRetention = 36500
+
+// askRetention has no default, since one answer keeps all for whoever seizes the store, and any other deletes unread messages.
+func askRetention(ctx context.Context) (inbox.Duration, error) {
+	fmt.Fprintln(os.Stderr, "Whoever seizes the store gets all that it still holds.")
+	for {
+		answer, err := console.AskLine(ctx, "After how many days shall messages and replies be deleted, read or not? [a number, or never]")
+		if err != nil || strings.EqualFold(answer, "never") {
+			return 0, err
+		} else if days, _ := strconv.Atoi(answer); days > 0 && days <= longestRetention {
+			return inbox.Duration(time.Duration(days) * 24 * time.Hour), nil
+		}
+	}
 }
 
 // hasAuthoritysKey reports whether an authority in the folder uses the key's file, which has the same name for both.

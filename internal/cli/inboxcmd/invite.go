@@ -22,17 +22,21 @@ import (
 const invitedKeys = 16
 
 type inboxInviteCommand struct {
-	Cards      []string `arg:"" optional:"" type:"path" help:"The card of each reporter, from 'lanternpost reporter init'."`
-	Masthead   string   `type:"path" placeholder:"FILE" help:"In place of cards, the signed list of reporters, whose key can then change them."`
-	Unsealed   bool     `help:"Name no reporters, so that the inbox and its service can read what sources send."`
-	Network    string   `default:"network.toml" env:"LANTERNPOST_NETWORK" type:"path" placeholder:"FILE" help:"The network file."`
-	BridgeFile *string  `type:"path" placeholder:"FILE" help:"A file with a bridge on each line. The invitation's users then connect only through those."`
-	Out        string   `default:"invitation.txt" type:"path" placeholder:"FILE" help:"Where to write the invitation."`
+	Cards       []string `arg:"" optional:"" type:"path" help:"With --irrevocable, the card of each reporter, from 'lanternpost reporter init'."`
+	Irrevocable bool     `help:"Take cards in place of a masthead, although sources then go on sealing for a key that is stolen."`
+	Masthead    string   `type:"path" placeholder:"FILE" help:"The signed list of reporters, whose key can then change them."`
+	Unsealed    bool     `help:"Name no reporters, so that the inbox and its service can read what sources send."`
+	Network     string   `default:"network.toml" env:"LANTERNPOST_NETWORK" type:"path" placeholder:"FILE" help:"The network file."`
+	BridgeFile  *string  `type:"path" placeholder:"FILE" help:"A file with a bridge on each line. The invitation's users then connect only through those."`
+	Out         string   `default:"invitation.txt" type:"path" placeholder:"FILE" help:"Where to write the invitation."`
 }
 
 func (c *inboxInviteCommand) Run(parent *inboxCommand) error {
 	if signed := c.Masthead != ""; c.Unsealed == (signed || len(c.Cards) > 0) || signed && len(c.Cards) > 0 {
-		return errors.New("give either the reporters' cards, or --masthead, or --unsealed")
+		return errors.New("give either --masthead, or the reporters' cards, or --unsealed")
+	} else if len(c.Cards) > 0 && !c.Irrevocable {
+		return errors.New("with bare cards, no key can ever be revoked for the invitation's sources. " +
+			"Have an editor sign them with `lanternpost reporter masthead sign`, and give --masthead. To go on all the same, add --irrevocable")
 	}
 	cfg, inboxErr := parent.load()
 	invited, err := c.ofNetwork()

@@ -33,8 +33,9 @@ func (c *mastheadInitCommand) Run(ctx context.Context, parent *reporterCommand) 
 }
 
 type mastheadSignCommand struct {
-	Cards []string `arg:"" optional:"" type:"path" help:"The card of every reporter, each straight from its owner. Default: the same reporters again."`
-	Days  int      `default:"14" help:"Sources are warned if no later list reaches them within this many days."`
+	Cards     []string `arg:"" optional:"" type:"path" help:"The card of every reporter, each straight from its owner. Default: the same reporters again."`
+	Days      int      `default:"14" help:"Sources are warned if no later list reaches them within this many days."`
+	OlderKeys bool     `help:"Take cards with an earlier release's keys, although a quantum computer could open every tip that is also for one of those."`
 }
 
 func (c *mastheadSignCommand) Run(ctx context.Context, parent *reporterCommand) error {
@@ -43,6 +44,9 @@ func (c *mastheadSignCommand) Run(ctx context.Context, parent *reporterCommand) 
 		return err
 	} else if c.Days < 1 || c.Days > mastheadDays {
 		return fmt.Errorf("--days: want 1 to %d", mastheadDays)
+	} else if classic := cards.Classic(); classic != nil && !c.OlderKeys {
+		return fmt.Errorf("nothing was signed, since a quantum computer could open every tip that is also for the older key of %s. "+
+			"Get a new card, from `lanternpost reporter init` in a new folder. If this cannot wait, as to revoke a key, add --older-keys", strings.Join(classic, ", "))
 	}
 	remote, unsent := parent.connect()
 	if unsent == nil {

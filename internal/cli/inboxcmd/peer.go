@@ -61,15 +61,9 @@ type inboxPeerRemoveCommand struct {
 }
 
 func (c *inboxPeerRemoveCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	return parent.changePeers(c.Peer+" is leaving. Leave it running if it runs, and it ends by itself. "+followMoves, func(cfg inbox.Config, remote *inbox.Remote) error {
-		all, err := remote.Replicas(ctx)
-		if err != nil {
-			return err
-		} else if err := cfg.CheckRemoval(ctx, all.Machines, c.Peer); err != nil {
-			return err
-		}
-		return remote.RemovePeer(ctx, c.Peer)
-	})
+	const keys = "\nIts folder keeps the inbox's keys, which read and change the whole store. Erase it afterwards, or change them if someone else may have it."
+	return parent.changePeers(c.Peer+" is leaving. Leave it running if it runs, and it ends by itself. "+followMoves+keys,
+		func(remote *inbox.Remote) error { return remote.RemovePeer(ctx, c.Peer) })
 }
 
 type inboxPeerZoneCommand struct {
@@ -78,7 +72,7 @@ type inboxPeerZoneCommand struct {
 }
 
 func (c *inboxPeerZoneCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	return parent.changePeers("Done. "+followMoves, func(_ inbox.Config, remote *inbox.Remote) error { return remote.SetPeerZone(ctx, c.Peer, c.Zone) })
+	return parent.changePeers("Done. "+followMoves, func(remote *inbox.Remote) error { return remote.SetPeerZone(ctx, c.Peer, c.Zone) })
 }
 
 type inboxPeerAddressCommand struct {
@@ -88,18 +82,14 @@ type inboxPeerAddressCommand struct {
 
 func (c *inboxPeerAddressCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	return parent.changePeers("Done. If that machine is stopped, copy a running machine's peers.map to it before it starts.",
-		func(_ inbox.Config, remote *inbox.Remote) error { return remote.SetPeerAddress(ctx, c.Peer, c.Address) })
+		func(remote *inbox.Remote) error { return remote.SetPeerAddress(ctx, c.Peer, c.Address) })
 }
 
-func (c *inboxCommand) changePeers(done string, change func(inbox.Config, *inbox.Remote) error) error {
-	cfg, err := c.load()
+func (c *inboxCommand) changePeers(done string, change func(*inbox.Remote) error) error {
+	remote, err := c.connect()
 	if err != nil {
 		return err
-	}
-	remote, err := inbox.Connect(cfg)
-	if err != nil {
-		return err
-	} else if err := change(cfg, remote); err != nil {
+	} else if err := change(remote); err != nil {
 		return err
 	}
 	return console.PrintLine("%s", done)

@@ -32,6 +32,7 @@ type reporterDeleteCommand struct {
 	Stream  string   `arg:"" optional:"" help:"The start of the stream's ID. Its tips for other reporters alone stay."`
 	Message []string `placeholder:"REF" help:"Delete only this message or file. May be repeated."`
 	Yes     bool     `short:"y" help:"Do not ask, and delete nothing if a tip is unread or a colleague may have the source."`
+	withdrawFlag
 }
 
 func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand) error {
@@ -40,6 +41,8 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 	}
 	if c.Stream != "" {
 		return explainRights(c.deleteStream(ctx, parent))
+	} else if c.Withdraw {
+		return errWithdrawNeedsStream
 	}
 	refs, refErr := parseRefs(c.Message)
 	d, err := parent.desk(ctx)
@@ -75,7 +78,12 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 	} else if objections != "" {
 		fmt.Fprintln(os.Stderr, objections)
 	}
-	extent, err := (&inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes}).confirm(ctx, t.id, tips)
+	waiting, err := t.Waiting(ctx)
+	if err != nil {
+		return err
+	}
+	asked := inboxDeleteCommand{Stream: c.Stream, Yes: c.Yes, withdrawFlag: c.withdrawFlag}
+	extent, err := asked.confirm(ctx, t.id, tips, len(waiting))
 	if err != nil {
 		return err
 	}
@@ -87,6 +95,10 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 	// This comes first, since a repeat needs the tips' proofs.
 	if err := claim.Step(ctx, t.Thread, func() error { return t.DeleteAllButMessages(ctx) }); err != nil {
 		return err
+	} else if asked.Withdraw {
+		if waiting, err = claim.Withdraw(ctx, t.Thread, waiting); err != nil {
+			return err
+		}
 	}
 	for len(tips) > 0 {
 		some := tips[:1]
@@ -98,7 +110,10 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 		}
 		tips = tips[len(some):]
 	}
-	return console.PrintLine("Deleted %s.", extent)
+	if asked.Withdraw && waiting != nil {
+		return cmp.Or(printDeleted(extent, 0), reporter.ErrRepliesStay)
+	}
+	return printDeleted(extent, len(waiting))
 }
 
 func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *reporterCommand) error {
@@ -113,8 +128,8 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 	} else if len(own) > 0 || unread == nil {
 		err = c.deleteTips(ctx, t, own, others)
 	}
-	if err == nil && unread == nil {
-		err = t.FinishDeleting(ctx, others)
+	if (err == nil || errors.Is(err, reporter.ErrRepliesStay)) && unread == nil {
+		err = errors.Join(err, t.FinishDeleting(ctx, others))
 	}
 	if err == nil && unread != nil {
 		return explainUnopened(unread)
@@ -123,7 +138,7 @@ func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *report
 		err = console.PrintLine("Left %s, not sealed for you. The inbox's operator can delete any.", console.Count(others, "message"))
 	}
 	if err == nil && t.Spared() {
-		err = console.PrintLine("While the stream holds other tips, its uploads stay, as do your colleagues' replies and those of yours that the source has not received.")
+		err = console.PrintLine("While the stream holds other tips, its uploads stay, as do your colleagues' replies.")
 	}
 	return err
 }

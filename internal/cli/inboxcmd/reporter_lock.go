@@ -12,7 +12,7 @@ import (
 )
 
 type noPassphraseFlag struct {
-	NoPassphrase bool `help:"Leave the key unlocked. By default it is locked if there is a terminal or a --passphrase-file."`
+	NoPassphrase bool `help:"Leave the key unlocked. So does LANTERNPOST_NO_PASSPHRASE=1, unless there is a --passphrase-file."`
 }
 
 func (c *reporterCommand) key(ctx context.Context) (*seal.Key, error) {
@@ -23,10 +23,10 @@ func (c *reporterCommand) passphrase(ctx context.Context, leaveUnlocked bool) re
 	return func(isNew bool) (string, error) {
 		if !isNew {
 			return console.ReadPassphrase(ctx, c.PassphraseFile, "Passphrase: ")
-		} else if leaveUnlocked || c.PassphraseFile == "" && (!console.IsTerminal(os.Stdin) || !console.IsTerminal(os.Stderr)) {
+		} else if leaveUnlocked || c.PassphraseFile == "" && os.Getenv("LANTERNPOST_NO_PASSPHRASE") == "1" {
 			return "", nil
 		}
-		return console.NewPassphrase(ctx, c.PassphraseFile)
+		return console.DefaultPassphrase(ctx, c.PassphraseFile)
 	}
 }
 

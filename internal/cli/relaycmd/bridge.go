@@ -2,6 +2,7 @@ package relaycmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -27,7 +28,7 @@ type bridgeCommand struct {
 	StateDir       string         `type:"path" placeholder:"DIR" help:"Where to keep the consensus, so that a restart needs no authority. Default: in memory."`
 	Websocket      netip.AddrPort `default:"127.0.0.1:9060" help:"The loopback address to which a web server passes the secret path."`
 	Plain          netip.AddrPort `default:"127.0.0.1:9061" help:"The loopback address to which a pluggable transport's server connects: its TOR_PT_ORPORT."`
-	SendFrom       netip.Addr     `env:"LANTERNPOST_SEND_FROM" placeholder:"IP" help:"The address that entries and authorities see. It should not be the one that users connect to."`
+	SendFrom       netip.Addr     `env:"LANTERNPOST_SEND_FROM" placeholder:"IP" help:"The address that entries and authorities see. It is required, and should not be the one that users connect to. 0.0.0.0 lets the system choose."`
 	MaxConnections uint16         `default:"1000" env:"LANTERNPOST_MAX_CONNECTIONS" help:"The most users at once."`
 }
 
@@ -91,6 +92,12 @@ func (c *bridgeCommand) check() error {
 	}
 	if c.MaxConnections == 0 {
 		return fmt.Errorf("--max-connections is %d, so nobody could connect", c.MaxConnections)
+	}
+	if !c.SendFrom.IsValid() {
+		return errors.New("a bridge needs --send-from or LANTERNPOST_SEND_FROM: every entry sees that address, and could have it blocked, so give one that users do not connect to. " +
+			"If the machine has no second address, give 0.0.0.0")
+	} else if c.SendFrom.IsUnspecified() {
+		c.SendFrom = netip.Addr{}
 	}
 	port, err := net.ListenUDP("udp", &net.UDPAddr{IP: c.SendFrom.AsSlice()})
 	if err != nil {

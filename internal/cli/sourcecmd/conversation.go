@@ -48,13 +48,13 @@ func (f conversationFlag) checkExists() error {
 	return nil
 }
 
-// passphrases asks for a new one only if the conversation is to be locked, and then only once.
-func (f conversationFlags) passphrases(ctx context.Context, lock bool) func(isNew bool) (string, error) {
-	chosen := sync.OnceValues(func() (string, error) { return console.NewPassphrase(ctx, f.PassphraseFile) })
+// passphrases has choose give a new one, and only once. If that is nil, the conversation is not to be locked.
+func (f conversationFlags) passphrases(ctx context.Context, choose func(ctx context.Context, file string) (string, error)) func(isNew bool) (string, error) {
+	chosen := sync.OnceValues(func() (string, error) { return choose(ctx, f.PassphraseFile) })
 	return func(isNew bool) (string, error) {
 		if !isNew {
 			return console.ReadPassphrase(ctx, f.PassphraseFile, "Passphrase: ")
-		} else if !lock {
+		} else if choose == nil {
 			return "", nil
 		}
 		return chosen()

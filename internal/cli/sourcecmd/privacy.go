@@ -26,7 +26,7 @@ func (c *lockCommand) Run(ctx context.Context) error {
 	if err := c.checkExists(); err != nil {
 		return err
 	}
-	file, err := conversation.Open(c.Conversation, func() (string, error) { return c.passphrases(ctx, false)(false) })
+	file, err := conversation.Open(c.Conversation, func() (string, error) { return c.passphrases(ctx, nil)(false) })
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (c *repliesCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer s.stop()
-	if err := s.open(lanternpost.ConversationConfig{Passphrase: c.passphrases(ctx, false)}); err != nil {
+	if err := s.open(lanternpost.ConversationConfig{Passphrase: c.passphrases(ctx, nil)}); err != nil {
 		return err
 	}
 	if c.Only != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 
 	"lanternpost"
@@ -27,7 +28,8 @@ type SendCommand struct {
 	Moved         bool     `help:"The conversation's inbox has moved to the address in --to or in the invitation. Whoever holds that address can then write as you, and read your replies."`
 	File          []string `short:"f" sep:"none" type:"existingfile" placeholder:"FILE" help:"A file to attach. May be repeated."`
 	Key           *string  `help:"Name this send. However often it is repeated under one key, nothing arrives twice. Use a random one. Required without a terminal."`
-	Lock          bool     `help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too."`
+	Lock          bool     `xor:"lock" help:"Lock the conversation with a passphrase, unless it is locked. --passphrase-file does so too, and without --key a new one is locked anyway."`
+	NoPassphrase  bool     `xor:"lock" help:"Leave a new conversation unlocked, so that whoever gets its file can write as you and read your replies."`
 	AcceptOverdue bool     `help:"Send although the newsroom has not confirmed its reporters in time, so that a stolen key may be among them."`
 	Wait          bool     `help:"Then wait for a reply."`
 	Text          *string  `arg:"" optional:"" type:"bytes" mayBeEmpty:"" help:"The message, or - to read it from standard input (the default without --file)."`
@@ -84,9 +86,15 @@ func (c *SendCommand) prepare(ctx context.Context) (cfg lanternpost.Conversation
 	} else if _, err := message.ParseAddress(c.To); c.To != "" && err != nil {
 		return cfg, false, err
 	}
-	cfg = lanternpost.ConversationConfig{Inbox: c.To, Moved: c.Moved, Passphrase: c.passphrases(ctx, c.Lock || c.PassphraseFile != "")}
+	cfg = lanternpost.ConversationConfig{Inbox: c.To, Moved: c.Moved, Passphrase: c.passphrases(ctx, nil)}
+	if c.Lock || c.PassphraseFile != "" {
+		cfg.Passphrase = c.passphrases(ctx, console.NewPassphrase)
+	}
 	if err := c.checkExists(); err == nil || !hasAddress || c.Moved {
 		return cfg, false, err
+	} else if c.Key == nil && !c.NoPassphrase && !c.Lock && c.PassphraseFile == "" { // so a person is there, who can keep one off the disk
+		fmt.Fprintln(os.Stderr, "A passphrase keeps whoever gets this disk from reading your replies. Nobody can recover it for you.")
+		cfg.Passphrase = c.passphrases(ctx, console.DefaultPassphrase)
 	}
 	_, err := cfg.Passphrase(true)
 	return cfg, true, err

@@ -405,8 +405,8 @@ function confirmed(question, consequence, verb, ...extras) {
   setText($("question"), question);
   setText($("consequence"), consequence);
   setText($("yes"), verb);
-  for (const id of ["also", "whom", "withheld", "victims"]) $(id).hidden = !extras.includes(id);
-  $("also-ban").checked = false;
+  for (const id of ["replies", "also", "whom", "withheld", "victims"]) $(id).hidden = !extras.includes(id);
+  $("also-ban").checked = $("also-withdraw").checked = false;
   $("confirm").returnValue = "";
   $("confirm").showModal();
   return new Promise(resolve => $("confirm").onclose = () => resolve($("confirm").returnValue === "yes"));
@@ -459,7 +459,7 @@ async function clear(rows, how, done) {
     for (const source of await call("POST", "clear", {...how, marks: Object.fromEntries(part.map(row => [row.id, row.mark]))})) left.set(source.id, source);
     for (const {id} of part) if (!left.has(id) || left.get(id).changed) selected.delete(id);
   }
-  const cleared = rows.filter(row => !left.has(row.id)), waiting = how.delete ? sum(cleared, "waiting") : 0;
+  const cleared = rows.filter(row => !left.has(row.id)), waiting = how.delete && !how.withdraw ? sum(cleared, "waiting") : 0;
   const causes = [...Map.groupBy(left.values(), source => source.cause)].slice(0, 3).map(([cause, all]) => `\n${all.length > 1 ? count(all.length, "source") : all[0].name}: ${cause}.`);
   say("outcome", `${done} ${count(cleared.length, "source")}.` + (waiting ? " " + stays(waiting) : "") + causes.join(""), left.size > 0);
   if (how.delete && cleared.some(row => row.id === open?.id)) choose(null);
@@ -480,13 +480,13 @@ async function remove(rows) {
   setText($("victims"), named.map(row => `${row.name}: ` + [showTips(row.tips, row.files), row.unread && row.unread + " unread", row.owner && "taken by " + who(row.owner)].filter(Boolean).join("; ")).join("\n"));
   const consequence = [
     `This deletes ${showTips(sum(rows, "tips"), sum(rows, "files"))}, for good and for your colleagues too. The notes, the received replies and any unfinished uploads go as well. Files that you have saved stay.`,
-    waiting && stays(waiting),
+    waiting && stays(waiting) + " A codename confirms no reply, so whoever learns its words can go on reading them.",
     unread.length && `You have not read all of ${count(unread.length, "source")}.`,
     taken.length && `${count(taken.length, "source")} ${taken.length === 1 ? "is" : "are"} taken.`,
   ].filter(Boolean).join("\n");
-  if (!await confirmed(`Delete ${nameAll(rows)}?`, consequence, "Delete", sum(rows, "tips") && "also", named.length && "victims")) return;
+  if (!await confirmed(`Delete ${nameAll(rows)}?`, consequence, "Delete", waiting && "replies", sum(rows, "tips") && "also", named.length && "victims")) return;
   const ban = $("also-ban").checked;
-  await clear(rows, {delete: true, ban}, ban ? "Banned and deleted" : "Deleted");
+  await clear(rows, {delete: true, ban, withdraw: $("also-withdraw").checked}, ban ? "Banned and deleted" : "Deleted");
 }
 
 async function ban(rows) {
