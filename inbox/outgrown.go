@@ -20,6 +20,7 @@ import (
 	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/message"
+	"lanternpost/internal/transport/tcp"
 )
 
 // A machine that restores a lost folder from a backup of a lone inbox cannot know whether that has grown since.
@@ -151,7 +152,7 @@ func (in *Inbox) checkAlone(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", in.growth.address)
+	raw, err := tcp.Race(ctx, new(net.Dialer), "tcp", in.growth.address)
 	if err != nil {
 		return nil
 	}
@@ -203,7 +204,7 @@ func (in *Inbox) tellWhileMissed(c Config, number int) {
 func (in *Inbox) tellOfGrowth(c Config, address string) {
 	ctx, cancel := context.WithTimeout(in.ctx, tellWithin)
 	defer cancel()
-	raw, err := (&net.Dialer{Timeout: dialWithin}).DialContext(ctx, "tcp", address)
+	raw, err := tcp.Race(ctx, &net.Dialer{Timeout: dialWithin}, "tcp", address)
 	if err != nil {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"lanternpost/inbox/internal/store/plan"
+	"lanternpost/internal/transport/tcp"
 )
 
 // AddPeer lets a new machine join, at the HOST or HOST:PORT by which the others will reach it. The zone may be "" unless the inbox has zones.
@@ -143,7 +144,7 @@ func (c Config) CheckRemoval(ctx context.Context, machines []MachineStatus, peer
 func resolve(ctx context.Context, place string) (all []netip.AddrPort) {
 	host, service, _ := net.SplitHostPort(place)
 	port, _ := net.DefaultResolver.LookupPort(ctx, "tcp", service)
-	found, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	found, _ := tcp.LookUp(ctx, "ip", host)
 	for _, address := range found {
 		all = append(all, netip.AddrPortFrom(address.Unmap(), uint16(port)))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternpost/inbox/internal/pause"
+	"lanternpost/internal/transport/tcp"
 )
 
 // relistenEvery is how often a machine looks up its own address.
@@ -65,7 +66,7 @@ func (l *peerListener) trouble() error {
 // follow runs until the listener is closed.
 func (l *peerListener) follow(address func(context.Context) string) {
 	for pause.For(l.ctx, relistenEvery) {
-		l.moveTo(address(l.ctx), net.DefaultResolver.LookupNetIP)
+		l.moveTo(address(l.ctx), tcp.LookUp)
 	}
 }
 
@@ -103,6 +104,19 @@ func (l *peerListener) successor(address string, lookUp lookUpFunc) (next net.Li
 		}
 	}
 	return nil, err
+}
+
+// listenAt is net.Listen, which prefers IPv4 too, with tcp.LookUp.
+func listenAt(ctx context.Context, address string) (net.Listener, error) {
+	if host, port, _ := net.SplitHostPort(address); host != "" {
+		found, err := tcp.LookUp(ctx, "ip", host)
+		if err != nil {
+			return nil, err
+		}
+		first := max(slices.IndexFunc(found, func(a netip.Addr) bool { return a.Unmap().Is4() }), 0)
+		address = net.JoinHostPort(found[first].Unmap().String(), port)
+	}
+	return new(net.ListenConfig).Listen(ctx, "tcp", address)
 }
 
 // hasAddress reports whether an address is this machine's. To listen there does not show it, since a kernel may allow any address.

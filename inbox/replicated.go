@@ -25,7 +25,9 @@ import (
 	"lanternpost/internal/base/keys"
 	"lanternpost/internal/base/proof"
 	"lanternpost/internal/base/threads"
+	"lanternpost/internal/directory/network"
 	"lanternpost/internal/message"
+	"lanternpost/internal/transport/tcp"
 )
 
 const (
@@ -193,17 +195,24 @@ func (c Config) possiblePeers(m plan.Map) (numbers []int, _ error) {
 }
 
 // listenAddressOfPeer returns where this machine listens if it is that one. Many hosts files give a machine's own name
-// a loopback address, which peers on other machines cannot reach, so the machine then listens on every interface.
+// a loopback or a private address, which its peers do not call, so the machine then listens on every interface.
 func (c Config) listenAddressOfPeer(ctx context.Context, m plan.Map, number int, lookUp lookUpFunc) string {
-	isElsewhere := func(peer plan.Machine) bool {
+	leadsTo := func(peer plan.Machine, wanted func(netip.Addr) bool) bool {
 		host, _, _ := net.SplitHostPort(peer.Address)
 		found, _ := lookUp(ctx, "ip", host) // a name that fails is not in the hosts file
-		return !slices.ContainsFunc(found, netip.Addr.IsLoopback)
+		return slices.ContainsFunc(found, wanted)
 	}
+	isElsewhere := func(peer plan.Machine) bool { return !leadsTo(peer, netip.Addr.IsLoopback) }
+	isPrivateHere := func(a netip.Addr) bool { return a.IsPrivate() && hasAddress(netip.AddrPortFrom(a, 1)) }
 	own := m.Machines[number]
+	othersArePublic := func() bool {
+		return !slices.ContainsFunc(m.Machines, func(peer plan.Machine) bool {
+			return peer.Address != own.Address && peer.State != plan.Removed && !leadsTo(peer, network.Public)
+		})
+	}
 	host, port, _ := net.SplitHostPort(own.Address)
 	isName := host != "localhost" && net.ParseIP(host) == nil
-	if c.Peer != "" || isName && !isElsewhere(own) && slices.ContainsFunc(m.Machines, isElsewhere) {
+	if c.Peer != "" || isName && (!isElsewhere(own) && slices.ContainsFunc(m.Machines, isElsewhere) || leadsTo(own, isPrivateHere) && othersArePublic()) {
 		return ":" + port
 	}
 	return own.Address
@@ -216,7 +225,7 @@ func (c Config) listenAsPeer(ctx context.Context, m plan.Map) (number int, _ net
 		return 0, nil, err
 	}
 	for _, number := range numbers {
-		listener, failure := new(net.ListenConfig).Listen(ctx, "tcp", c.listenAddressOfPeer(ctx, m, number, net.DefaultResolver.LookupNetIP))
+		listener, failure := listenAt(ctx, c.listenAddressOfPeer(ctx, m, number, tcp.LookUp))
 		if failure == nil && len(numbers) > 1 && !hasAddress(listener.Addr().(*net.TCPAddr).AddrPort()) {
 			failure = errors.Join(fmt.Errorf("%v is not this machine's", listener.Addr()), listener.Close())
 		}
@@ -303,7 +312,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	replicas.Busy = new(threads.Load).Share
 	settled := *c
 	go listener.follow(func(ctx context.Context) string {
-		return settled.listenAddressOfPeer(ctx, host.Map(), self, net.DefaultResolver.LookupNetIP)
+		return settled.listenAddressOfPeer(ctx, host.Map(), self, tcp.LookUp)
 	})
 	return engine{host: host, replicas: replicas, counts: counts}, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"lanternpost/internal/directory/fetch"
 	"lanternpost/internal/directory/network"
+	"lanternpost/internal/transport/tcp"
 )
 
 var errPrivateDestination = errors.New("the destination is at a private address")
@@ -50,19 +51,17 @@ func (r Rules) checkHosts() error {
 
 // destinationDialer keeps whoever controls a destination's name from pointing this machine at its own network.
 func (r Rules) destinationDialer(dial fetch.Dial) fetch.Dial {
-	return func(ctx context.Context, protocol, destination string) (conn net.Conn, err error) {
+	return func(ctx context.Context, protocol, destination string) (net.Conn, error) {
 		host, port, _ := net.SplitHostPort(destination)
-		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		for _, addr := range addrs {
-			if !r.PrivateNetwork && !network.Public(addr) {
-				err = errPrivateDestination
-				continue
-			}
-			conn, err = dial(ctx, protocol, net.JoinHostPort(addr.Unmap().String(), port))
-			if err == nil {
-				break
-			}
+		addrs, err := tcp.LookUp(ctx, "ip", host)
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		return tcp.RaceAmong(ctx, addrs, func(ctx context.Context, addr netip.Addr) (net.Conn, error) {
+			if !r.PrivateNetwork && !network.Public(addr) {
+				return nil, errPrivateDestination
+			}
+			return dial(ctx, protocol, net.JoinHostPort(addr.Unmap().String(), port))
+		})
 	}
 }

@@ -49,6 +49,20 @@ func TestASearchSaysWhenASourceHasTooManyWords(t *testing.T) {
 	}
 }
 
+func TestASearchSaysWhenATextIsLongerThanItCovers(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a := n.seat(alice, false)
+	n.newSource().send("", "short")
+	s := n.newSource().send("", strings.Repeat("again ", 3000)+"Northgate")
+	for range 2 {
+		if a.list(); a.search("northgate").Wordy != 1 {
+			t.Errorf("it gives %+v", a.search("northgate"))
+		}
+		s.send("", "more")
+	}
+}
+
 func TestASourcesNameHas64BitsOfItsID(t *testing.T) {
 	for i := range 8 {
 		var other inbox.StreamID

@@ -105,7 +105,7 @@ func (s *Server) getSources(_ http.ResponseWriter, r *http.Request) (any, error)
 		if show == "unread" && !unread || show == "mine" && source.Owner != me || show == "free" && source.Owner != "" {
 			continue
 		} else if !source.Matches(words) {
-			if source.Wordy {
+			if source.IsPartlySearched() {
 				list.Wordy++
 			}
 		} else if list.Matching++; len(list.Rows) < limit {

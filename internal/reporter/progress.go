@@ -187,7 +187,7 @@ func (t *Thread) readOn(ctx context.Context, stream inbox.Stream, until time.Tim
 
 // resume fills a History with the tips that the index has read, and returns the last.
 func (t *Thread) resume(ctx context.Context, h *History, earlier *progress) (last inbox.Ref) {
-	t.gist.resume(t.source.Words[:min(earlier.WordBytes, len(t.source.Words))], t.source.Wordy && earlier.WordBytes >= len(t.source.Words))
+	t.gist.resume(t.source.Words[:min(earlier.WordBytes, len(t.source.Words))], t.source.Wordy && earlier.WordBytes >= len(t.source.Words), t.source.Partial)
 	if preview := t.source.Preview; earlier.PreviewIsText {
 		t.gist.lastText = preview
 	} else {

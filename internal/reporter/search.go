@@ -17,19 +17,31 @@ const searchBytes, sourceBytes = 16 << 10, 256 << 10
 // indexBytes bounds all sources' words together. The wordiest give way first.
 const indexBytes = 32 << 20
 
-// WordsOf splits a text for a search, which ignores letter case, accents and how a letter is encoded.
+// WordsOf splits a text for a search, which ignores letter case, accents, invisible characters and how a letter is encoded.
 func WordsOf(text string) []string {
 	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
 		return strings.FieldsFunc(strings.ToLower(text), isGap)
 	}
-	return strings.FieldsFunc(norm.NFC.String(strings.Map(func(r rune) rune {
-		if r == 'ı' { // whose capital is I
-			return 'i'
-		} else if '\u0300' <= r && r <= '\u036f' {
-			return -1
-		}
+	return strings.FieldsFunc(norm.NFC.String(strings.Map(plainRune, cases.Fold().String(norm.NFKD.String(text)))), isGap)
+}
+
+// plainRune takes one of a text that is decomposed and folded.
+func plainRune(r rune) rune {
+	switch {
+	case r < utf8.RuneSelf, r == '\u3099', r == '\u309a': // those two make other kana
 		return r
-	}, cases.Fold().String(norm.NFKD.String(text)))), isGap)
+	case r == 'ı': // whose capital is I
+		return 'i'
+	case r == '‘', r == '’', r == 'ʼ':
+		return '\''
+	case r == '‐':
+		return '-'
+	case r == '\u0640', // which only stretches an Arabic word
+		unicode.In(r, unicode.Inherited, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point),
+		unicode.Is(unicode.Mn, r) && unicode.In(r, unicode.Hebrew, unicode.Arabic):
+		return -1
+	}
+	return unicode.ToLower(r) // folding turns Cherokee's capitals and small letters into each other
 }
 
 func isGap(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
@@ -38,11 +50,12 @@ func isGap(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }
 type vocabulary struct {
 	words strings.Builder
 	has   map[string]bool
-	full  bool // some are left out
+	full  bool // the latest are left out
+	cut   bool // so are those past the start of a long text
 }
 
-func (v *vocabulary) resume(words string, full bool) {
-	v.has, v.full = map[string]bool{}, full
+func (v *vocabulary) resume(words string, full, cut bool) {
+	v.has, v.full, v.cut = map[string]bool{}, full, cut
 	v.words.WriteString(words)
 	for word := range strings.FieldsSeq(words) {
 		v.has[word] = true
@@ -55,6 +68,7 @@ func (v *vocabulary) add(text string) {
 	} else if v.has == nil {
 		v.has = map[string]bool{}
 	}
+	v.cut = v.cut || len(text) > searchBytes
 	for _, word := range WordsOf(cut(text, searchBytes)) {
 		if v.has[word] {
 			continue
@@ -112,6 +126,9 @@ func (d *Desk) regrowWords() {
 		return len(trimmed) > 0
 	})
 }
+
+// IsPartlySearched reports whether the source may have written a word that Matches does not know.
+func (s *Source) IsPartlySearched() bool { return s.Wordy || s.Partial || s.IsUnfinished() }
 
 // Matches reports whether a source has written all of some [WordsOf], or they are all of its name: whole words, or four or more of the first digits.
 func (s *Source) Matches(words []string) bool {

@@ -25,6 +25,7 @@ type Source struct {
 	Words    string   // the distinct WordsOf its texts and files' names
 	Trimmed  bool     // to make room for other sources' words
 	Wordy    bool     // there are too many of those, so the latest are left out
+	Partial  bool     // a text is longer than a search covers
 	TakenBy  string   // a colleague, or ""
 	Mark     string   // its History's
 	Extent            // of what that covers
@@ -78,10 +79,12 @@ func (t *Thread) sourceOf(stream inbox.Stream, history History, progress *progre
 			t.gist.add(e.File.Name)
 		} else if e.Kind != KindTip {
 			t.gist.add(inert.Decode(e.Text))
+			t.gist.cut = t.gist.cut || e.IsCut
 		}
 		source.Own = source.Own || e.Kind == KindTip || e.Kind == KindReply && e.By == reporter
 	}
 	source.Preview, source.Words, source.Wordy = cmp.Or(t.gist.lastText, t.gist.lastFile), strings.Clone(t.gist.words.String()), t.gist.full
+	source.Partial = t.gist.cut
 	if !source.Own && !source.Foreign { // a file that no note names may be anyone's
 		source.Own = slices.ContainsFunc(history.Entries, func(e Entry) bool { return e.Kind == KindReply && e.By == "" && e.Hidden == nil })
 	}

@@ -178,7 +178,7 @@ func (n *node) keepConnected(ctx context.Context, cfg Config, peer Peer) {
 // connect returns when the connection ends. CometBFT takes no dialer, so it
 // dials a loopback port that leads to the connection.
 func (n *node) connect(ctx context.Context, cfg Config, peer Peer) error {
-	dialing, cancel := context.WithTimeout(ctx, 5*time.Second)
+	dialing, cancel := context.WithTimeout(ctx, 7*time.Second) // a look-up alone takes five while the first resolver is down
 	defer cancel()
 	remote, err := cfg.Dial(dialing, "tcp", peer.PeerAddress)
 	if err != nil {

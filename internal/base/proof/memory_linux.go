@@ -15,8 +15,10 @@ import (
 func MemoryDir(name string) (string, error) {
 	systemds, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
 	dir := filepath.Join(cmp.Or(systemds, "/dev/shm"), name)
-	if err := os.Mkdir(dir, 0o700); !errors.Is(err, fs.ErrExist) {
-		return dir, err
+	if err := os.Mkdir(dir, 0o700); err == nil {
+		return dir, nil
+	} else if !errors.Is(err, fs.ErrExist) {
+		return dir, fmt.Errorf("set RUNTIME_DIRECTORY to a folder on a tmpfs that this user can write to: %w", err)
 	}
 	found, err := os.Lstat(dir)
 	if err == nil && (!found.IsDir() || int(found.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()) {

@@ -12,6 +12,7 @@ import (
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/relay"
+	"lanternpost/internal/transport/tcp"
 )
 
 const lookupTimeout = 10 * time.Second
@@ -36,18 +37,22 @@ func findAddress(ctx context.Context, configured string, bound netip.AddrPort, a
 	return netip.AddrPort{}, fmt.Errorf("no route to any authority: %w", err)
 }
 
-// resolve prefers IPv4, which more clients have, and picks alike each time.
+// resolve prefers IPv4, which more clients have, and picks alike each time. It passes over a loopback address
+// that a hosts file gives beside the real one.
 func resolve(ctx context.Context, address string) (netip.AddrPort, error) {
 	host, port, err := network.SplitAddress(address)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	addrs, err := tcp.LookUp(ctx, "ip", host)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
 	for i := range addrs {
 		addrs[i] = addrs[i].Unmap()
+	}
+	if outer := slices.DeleteFunc(slices.Clone(addrs), netip.Addr.IsLoopback); len(outer) > 0 {
+		addrs = outer
 	}
 	return netip.AddrPortFrom(slices.MinFunc(addrs, netip.Addr.Compare), port), nil
 }

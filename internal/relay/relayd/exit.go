@@ -15,6 +15,7 @@ import (
 	"lanternpost/internal/base/program"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay"
+	"lanternpost/internal/transport/tcp"
 )
 
 const (
@@ -150,7 +151,7 @@ func (d *daemon) watchExit(ctx context.Context, allowed []netip.Prefix) {
 		due := time.Since(lookedUpAt) > lookupEvery || len(static) > 0 && time.Since(lookedUpAt) >= exitCheckEvery
 		if doc != nil && (due || !slices.Equal(doc.Destinations, destinations)) {
 			looking, cancel := context.WithTimeout(ctx, exitCheckEvery)
-			static = destinationProblems(looking, doc, d.identity.ID(), allowed, net.DefaultResolver.LookupNetIP)
+			static = destinationProblems(looking, doc, d.identity.ID(), allowed, tcp.LookUp)
 			cancel()
 			destinations, lookedUpAt = doc.Destinations, time.Now()
 		}

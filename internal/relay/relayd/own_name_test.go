@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+
+	"lanternpost/internal/testkit"
 )
 
 func TestAPublicNameThatResolvesToLoopbackIsAProblem(t *testing.T) {
@@ -12,5 +14,13 @@ func TestAPublicNameThatResolvesToLoopbackIsAProblem(t *testing.T) {
 		if strings.Contains(strings.Join(problems, ""), "/etc/hosts") != warns {
 			t.Errorf("%q has the problems %q", address, problems)
 		}
+	}
+}
+
+func TestARelayFindsItsAddressBesideLoopbackAndAResolverThatIgnoresIPv6(t *testing.T) {
+	testkit.OddResolver(t, "127.0.1.1", "203.0.113.9")
+	got, err := resolve(testkit.Context(t), "relay.test.:443")
+	if got.String() != "203.0.113.9:443" {
+		t.Errorf("it would publish %v: %v", got, err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"lanternpost/internal/directory"
 	"lanternpost/internal/directory/consensus"
 	"lanternpost/internal/relay/quota"
+	"lanternpost/internal/transport/tcp"
 )
 
 // report is labelled lines for a terminal.
@@ -91,7 +91,7 @@ func checkNetwork(ctx context.Context, cfg Config, id keys.ID, authorities []con
 	defer cancel()
 	warnings := directory.NetworkProblems(ctx, authorities)
 	if cfg.Exit && doc != nil {
-		warnings = append(warnings, sentences(destinationProblems(ctx, doc, id, cfg.AllowPrivate, net.DefaultResolver.LookupNetIP))...)
+		warnings = append(warnings, sentences(destinationProblems(ctx, doc, id, cfg.AllowPrivate, tcp.LookUp))...)
 	}
 	return warnings
 }

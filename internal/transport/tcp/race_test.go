@@ -75,3 +75,19 @@ func TestAResolverThatIgnoresOneFamilyCostsAGapOrTwo(t *testing.T) {
 		})
 	}
 }
+
+func TestALookUpDoesNotWaitForAFamilyThatIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, want := time.Now(), []netip.Addr{netip.MustParseAddr("192.0.2.1")}
+		found, err := useName(t.Context(), "ip", func(ctx context.Context, family string) ([]netip.Addr, error) {
+			if family != "ip4" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return want, nil
+		}, func(_ context.Context, found []netip.Addr) ([]netip.Addr, error) { return found, nil })
+		if len(found) != 1 || time.Since(began) != attemptGap {
+			t.Errorf("%v, %v after %v", found, err, time.Since(began))
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternpost/internal/base/accept"
+	"lanternpost/internal/transport/tcp"
 )
 
 // The caller sends a hello and its introduction. The other end answers with its own and a verdict, and the caller with a verdict.
@@ -106,7 +107,7 @@ func (m *Mesh) dial(ctx context.Context, address string, mine hello) (raw *socke
 
 // greet is dial with any first words.
 func (m *Mesh) greet(ctx context.Context, address string, words func() []byte) (raw *socket, secured net.Conn, theirs hello, introduction []byte, err error) {
-	conn, err := (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, "tcp", address)
+	conn, err := tcp.Race(ctx, &net.Dialer{Timeout: openTimeout}, "tcp", address)
 	if err != nil {
 		return nil, nil, theirs, nil, err
 	}
