@@ -44,5 +44,5 @@ func (s source) rejoin(ctx context.Context) error {
 	if l.close(); waiting == 0 && !s.file.Answered() { // its first letter was cut short
 		return conversation.Stranger{Setbacks: l.inner.Setbacks()}
 	}
-	return s.file.Update(func(c *conversation.Conversation) { c.NoteEarlierNames(true) }) // nothing shows which release it has used
+	return s.file.Try((*conversation.Conversation).NoteReturn)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync"
 
 	"lanternpost"
 )
@@ -53,7 +54,7 @@ func (c *ConversationConfig) SetPassphrase(passphrase string) { c.passphrase = p
 type ConversationListener interface {
 	// OnLoss must tell the user what a restored inbox lacks, or store that. It is not called if all that the user has sent is still there.
 	OnLoss(loss *Loss, words string) error
-	// OnSaved is given the number of a letter's text or of its file, and 0 for the other.
+	// OnSaved is given the number of a letter's text or of its file, and 0 for the other. Ask the Conversation for the letter's Warning.
 	OnSaved(letterID string, message, file int64) error
 	// OnProgress has an empty letterID for a download.
 	OnProgress(letterID, name string, done, size int64)
@@ -62,18 +63,27 @@ type ConversationListener interface {
 }
 
 // Conversation keeps itself and its outbox on disk, so the app may be killed at any instant. Any thread may use it.
-type Conversation struct{ inner *lanternpost.Conversation }
+type Conversation struct {
+	inner    *lanternpost.Conversation
+	warnings sync.Map // by the letter's ID, and the latest under ""
+}
 
 // NewConversation opens the conversation that config names, or starts it.
 func NewConversation(client *Client, config *ConversationConfig, listener ConversationListener) (_ *Conversation, err error) {
 	if client == nil || config == nil || listener == nil {
 		return nil, errors.New("a conversation needs a client, a config and a listener")
 	}
-	passphrase := config.passphrase
+	c, passphrase := new(Conversation), config.passphrase
 	cfg := lanternpost.ConversationConfig{
 		Path: config.Path, Inbox: config.Inbox, Moved: config.Moved, Unsent: config.unsent, Timeout: duration(config.TimeoutMillis),
 		Passphrase: func(bool) (string, error) { return passphrase, nil },
-		OnSaved:    func(s lanternpost.Saved) error { return listener.OnSaved(s.Letter, int64(s.Message), int64(s.File)) },
+		OnSaved: func(s lanternpost.Saved) error {
+			if s.Warning != "" {
+				c.warnings.Store(s.Letter, s.Warning)
+				c.warnings.Store("", s.Warning)
+			}
+			return listener.OnSaved(s.Letter, int64(s.Message), int64(s.File))
+		},
 		OnProgress: func(p lanternpost.Progress) { listener.OnProgress(p.Letter, p.Name, p.Done, p.Size) },
 		OnHoldup:   func(h lanternpost.Holdup) { listener.OnHoldup(string(h.Awaits), describe(h.Problem)) },
 		OnLoss:     func(loss *lanternpost.Loss) error { return listener.OnLoss(LossOf(loss), loss.Error()) },
@@ -86,11 +96,18 @@ func NewConversation(client *Client, config *ConversationConfig, listener Conver
 			return nil, err
 		}
 	}
-	inner, err := client.inner.OpenConversation(cfg)
-	if err != nil {
+	if c.inner, err = client.inner.OpenConversation(cfg); err != nil {
 		return nil, err
 	}
-	return &Conversation{inner}, nil
+	return c, nil
+}
+
+// Warning returns sentences to show with a letter that OnSaved has named since the Conversation was opened, or "".
+// They say that the inbox already had some of it, perhaps only for reporters who have gone. OnSaved may call it.
+func (c *Conversation) Warning(letterID string) string {
+	stored, _ := c.warnings.Load(letterID)
+	warning, _ := stored.(string)
+	return warning
 }
 
 // Name returns the ID by which the service knows the conversation.
@@ -103,8 +120,11 @@ func (c *Conversation) Reporters() (string, error) {
 }
 
 // ReporterNews returns sentences to show the user before they write, or "". They tell of a change of reporters that the newsroom
-// has signed, or that the inbox may be hiding one. Ask again after each call that has used the network.
-func (c *Conversation) ReporterNews() (string, error) { return c.inner.ReporterNews() }
+// has signed, or that the inbox may be hiding one, and end with any letter's Warning. Ask again after each call that has used the network.
+func (c *Conversation) ReporterNews() (string, error) {
+	news, err := c.inner.ReporterNews()
+	return strings.TrimSpace(news + " " + c.Warning("")), err
+}
 
 // AcceptOverdue follows CauseOverdue, if the user has read ReporterNews and wants to send all the same. It holds until Close.
 func (c *Conversation) AcceptOverdue() error { return c.inner.AcceptOverdue() }

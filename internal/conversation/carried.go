@@ -120,7 +120,7 @@ func (c *Courier) findEarlierText(ctx context.Context, letter *Sending) ([]textR
 	case forgotten:
 		return nil, errEarlierText
 	case entry.Number != 0:
-		saved := []textReceipt{{entry, entry.Number}}
+		saved := []textReceipt{{entry: entry, place: entry.Number, isEarlier: true}}
 		if err := c.recordTexts(l, []*Sending{letter}, saved); err != nil {
 			return nil, err
 		}

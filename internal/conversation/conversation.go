@@ -38,8 +38,8 @@ type Conversation struct {
 	// outbox has the queued letters, and keys those that commands have drawn for sends which are unfinished. Both are oldest first.
 	outbox []queued
 	keys   []drawnKey
-	// cancels has the records' random IDs of the letters that were cancelled.
-	cancels numbering
+	// cancels has the records' random IDs of the letters that were cancelled, and warned of those that were saved with a warning.
+	cancels, warned numbering
 	// tries counts the sends and the cancelled letters that may have arrived. It is stored only until the inbox has answered.
 	tries uint64
 	// These are what earlier releases have left: their unfinished sends, the parts of those that letters have taken over, and their saved letters.

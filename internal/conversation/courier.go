@@ -139,8 +139,10 @@ func (c *Courier) checkInbox(ctx context.Context) error {
 
 // textReceipt has the place in the stream at which a text has had its receipt. That is behind its entry's number if it was a repeat.
 type textReceipt struct {
-	entry message.Entry
-	place uint64
+	entry     message.Entry
+	place     uint64
+	isEarlier bool // an earlier release has delivered it
+	warning   string
 }
 
 // sendTexts returns how many of the texts are saved, which is at least one unless it fails.
@@ -161,9 +163,7 @@ func (c *Courier) sendTexts(ctx context.Context, letters []*Sending) (int, error
 			if saved[i].place != receipt.Message && receipt.Letter == "" {
 				c.Notice("The inbox already had this text under this key, so it was not delivered again.")
 			}
-			if saved[i].place != receipt.Message {
-				receipt.Warning = c.noteRepeat(letters[i])
-			}
+			receipt.Warning = saved[i].warning
 			err = c.tell(receipt)
 		}
 	}
@@ -234,7 +234,7 @@ func sendRow(ctx context.Context, stream *message.Stream, letters []*Sending) (s
 		if err := delivery.Wait(ctx); err != nil {
 			return saved, err
 		}
-		saved = append(saved, textReceipt{delivery.Entry(), delivery.Number()})
+		saved = append(saved, textReceipt{entry: delivery.Entry(), place: delivery.Number()})
 	}
 	return saved, unsent
 }
@@ -246,7 +246,11 @@ func (c *Courier) recordTexts(l SendLine, letters []*Sending, saved []textReceip
 		}
 		for i, receipt := range saved {
 			c.saved().NoteText(receipt.entry, receipt.place)
+			if receipt.isEarlier || receipt.place != receipt.entry.Number {
+				saved[i].warning = letters[i].warningFor(c, message.ItemMessage, receipt.entry.Number)
+			}
 			if q := c.queuedAs(letters[i].Letter()); q != nil {
+				q.Warned = q.Warned || q.Text == 0 && saved[i].warning != ""
 				if q.Text, q.TextPrint = receipt.entry.Number, hex.EncodeToString(receipt.entry.Print[:]); letters[i].Files != nil {
 					q.TextHolds = began.Losses + 1
 				}
@@ -262,6 +266,10 @@ func (c *Courier) tell(saved Saved) error {
 		return nil
 	} else if c.told != nil {
 		c.told[part] = true
+	}
+	if saved.Warning != "" && !c.toldOrphan {
+		c.toldOrphan = true
+		c.Notice(saved.Warning)
 	}
 	return c.TellSaved(saved)
 }

@@ -140,9 +140,9 @@ func (c *Courier) recordFiles(l SendLine, files []enclosed, saved []message.Item
 		files = files[:at]
 	}
 	var numbers []uint64
-	var had uint64 // the last of the inbox's numbers that was known before
+	warnings := make([]string, len(files))
 	err := l.Store(func(c *Conversation, began, now message.State) (err error) {
-		had = c.savedHead.NewAfter
+		had := c.savedHead.NewAfter // the last of the inbox's numbers that was known before
 		if numbers, err = c.saved().NoteFiles(saved[:len(files)]); err != nil {
 			return err
 		} else if changed != nil {
@@ -150,8 +150,11 @@ func (c *Courier) recordFiles(l SendLine, files []enclosed, saved []message.Item
 		}
 		for i, file := range files {
 			c.settleCarried(file.earlier.Name, saved[i].Print)
+			if saved[i].Number <= had {
+				warnings[i] = file.letter.warningFor(c, message.ItemFile, numbers[i])
+			}
 			if q := c.queuedAs(file.letter.Letter()); q != nil && !slices.Contains(q.Files, numbers[i]) {
-				q.Files = append(q.Files, numbers[i])
+				q.Files, q.Warned = append(q.Files, numbers[i]), q.Warned || warnings[i] != ""
 			}
 		}
 		return c.Advance(began, now)
@@ -159,10 +162,7 @@ func (c *Courier) recordFiles(l SendLine, files []enclosed, saved []message.Item
 	var whole []*Sending
 	for i := 0; i < len(files) && err == nil; i++ {
 		file := files[i]
-		receipt := Saved{Letter: file.letter.Letter(), File: numbers[i], Name: file.Name, Size: file.Size}
-		if saved[i].Number <= had {
-			receipt.Warning = c.noteRepeat(file.letter)
-		}
+		receipt := Saved{Letter: file.letter.Letter(), File: numbers[i], Name: file.Name, Size: file.Size, Warning: warnings[i]}
 		if err = c.tell(receipt); err == nil && file.isLast {
 			whole = append(whole, file.letter)
 		}

@@ -246,7 +246,7 @@ func (f *flush) sendRow(ctx context.Context, c *Courier, mayWait bool) (sent int
 func (f *flush) tellStored(c *Courier) error {
 	for _, q := range c.File.outbox {
 		if q.TextHolds == f.losses+1 && !f.ahead.has(q) {
-			if err := c.tell(Saved{Letter: q.Letter, Message: q.Text}); err != nil {
+			if err := c.tell(Saved{Letter: q.Letter, Message: q.Text, Warning: q.warning()}); err != nil {
 				return err
 			}
 			f.ahead.add(q)

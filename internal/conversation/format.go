@@ -23,6 +23,7 @@ type document struct {
 	FormerKeys  []string           `toml:"former_keys,omitempty"`
 	Unconfirmed string             `toml:"unconfirmed,omitempty"`
 	Cancels     *savedNumbering    `toml:"cancels,omitempty"`
+	Warned      *savedNumbering    `toml:"warned,omitempty"`
 	Letters     *savedNumbering    `toml:"letters,omitempty"`
 	Sealing     *savedSealing      `toml:"sealing,omitempty"`
 	Saved       message.LedgerHead `toml:"saved,omitempty"`
@@ -89,6 +90,8 @@ func (d document) conversation() (c Conversation, err error) {
 		return c, err
 	} else if c.cancels, err = d.Cancels.load(); err != nil {
 		return c, err
+	} else if c.warned, err = d.Warned.load(); err != nil {
+		return c, err
 	} else if c.letters, err = d.Letters.load(); err != nil {
 		return c, err
 	} else if c.items, err = d.Items.load(); err != nil {
@@ -114,7 +117,7 @@ func (c *Conversation) encode() ([]byte, error) {
 	d.Saved, d.Left, d.Letters = c.savedHead, c.left.save(), c.letters.save()
 	d.Unconfirmed, d.EarlierReplies = saveConfirmations(c.unconfirmed), c.earlierReplies
 	d.Items, d.Handled = c.items.save(), c.handled.save()
-	d.Cancels, d.Withheld, d.Setbacks = c.cancels.save(), c.withheld, c.setbacks.save()
+	d.Cancels, d.Warned, d.Withheld, d.Setbacks = c.cancels.save(), c.warned.save(), c.withheld, c.setbacks.save()
 	c.saveSends(&d)
 	unlocked, err := config.Encode(d)
 	return c.withOwnerSecret(unlocked), err

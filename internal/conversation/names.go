@@ -20,6 +20,9 @@ type naming struct {
 	// Founders have been reporters ever since Generation began, which is empty at first. It ends once none of them is left, and is in no name.
 	Founders   []string `toml:"founders"`
 	Generation string   `toml:"generation,omitempty"`
+	// The parts up to these numbers are from a codename's earlier visits, whose reporters may have been any.
+	InheritedTexts uint64 `toml:"inherited_texts,omitzero"`
+	InheritedFiles uint64 `toml:"inherited_files,omitzero"`
 	// Earlier is nil unless an earlier release may have sealed letters, and then has the last reporters that it knew.
 	Earlier []string `toml:"earlier,omitempty"`
 	// Changed says that those may have been fewer before.
@@ -144,28 +147,6 @@ func (s *Sending) audiences(earlier []seal.Cards) (all []string) {
 		}
 	}
 	return all
-}
-
-// mayHaveLostItsReaders reports whether no present key may open what an earlier try of the letter has had saved.
-func (s *Sending) mayHaveLostItsReaders() bool {
-	if s.For != "" {
-		return len(s.file.formerReporters.Named(s.For)) > 0
-	}
-	return s.file.naming.Generation != ""
-}
-
-const warningOnRepeat = "Warning: the inbox already had some of this letter under this key, and that may be sealed only for keys which the newsroom has since given up. " +
-	"To be sure that the present reporters get it, send it under a new key."
-
-// noteRepeat follows the receipt of a part that the inbox had had before, and returns any warning for that.
-func (c *Courier) noteRepeat(letter *Sending) string {
-	if !letter.mayHaveLostItsReaders() {
-		return ""
-	} else if !c.toldOrphan {
-		c.toldOrphan = true
-		c.Notice(warningOnRepeat)
-	}
-	return warningOnRepeat
 }
 
 func (c *Conversation) lastEarlierReaders() (last seal.Cards) {

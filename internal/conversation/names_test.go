@@ -56,3 +56,23 @@ func TestAFileOfAnEarlierReleaseKeepsToItsNames(t *testing.T) {
 		t.Errorf("it has the name %x", got)
 	}
 }
+
+func TestARepeatIsWarnedOfUnlessAReaderIsKnownFromTheStart(t *testing.T) {
+	m := mastheadOf("alice", "bob")
+	file := testkit.Must(CreateFor(seal.Masthead{Reporters: m.Reporters[:1]}, filepath.Join(t.TempDir(), "c"), newState(), nil, 0))
+	warns := func(reporter string) bool {
+		return file.describe(testkit.Must(file.SealerFor(reporter)), "key", []byte("tip"), nil).warningFor(&file.Conversation, message.ItemMessage, 1) != ""
+	}
+	file.TakeReporters(m)
+	if warns("") || warns("alice") {
+		t.Error("alice has always been there, and her letter has a warning")
+	} else if !warns("bob") {
+		t.Error("another copy may have sealed for an earlier key of bob's, and there is no warning")
+	}
+	file.TakeReporters(mastheadOf("carol"))
+	upgraded := file.saveSealing()
+	upgraded.Naming = nil
+	if testkit.Must(0, file.loadSealing(upgraded)); !warns("") {
+		t.Error("an earlier release has seen all its readers go, and there is no warning")
+	}
+}

@@ -19,7 +19,7 @@ const (
 	MaxQueued = 500
 	// OutboxJob is the turn at taking letters out of the outbox.
 	OutboxJob = "outbox"
-	// maxLetters is how many cancelled letters, and how many saved ones of earlier releases, are known again.
+	// maxLetters is how many cancelled or warned letters, and how many saved ones of earlier releases, are known again.
 	maxLetters = 1024
 )
 
@@ -40,6 +40,8 @@ type queued struct {
 	// TextPrint is in hexadecimal. TextHolds is one more than the count of losses under which the text had its receipt, if files follow it.
 	TextPrint string `toml:"text_print,omitempty"`
 	TextHolds uint32 `toml:"text_holds,omitzero"`
+	// Warned says that the first receipt of some part has had a warning.
+	Warned bool `toml:"warned,omitempty"`
 	// FilesAmong is the last number that a saved file of it may have, if version 5 has left that open.
 	FilesAmong uint64 `toml:"files_among,omitzero"`
 	// Earlier is set if an earlier release has queued it, and Places has where that has sent its text.
@@ -251,7 +253,9 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 		}
 		for _, letter := range letters {
 			if q := c.queuedAs(letter.Letter()); q != nil {
-				c.noteLeaving(q)
+				if c.noteLeaving(q); q.Warned {
+					c.warned.take(letterPrint(q.ID), maxLetters)
+				}
 			}
 			if c.dropLetter(letter.Letter()); letter.queued.Earlier && letter.Letter() != letter.queued.ID { // it has a key
 				c.letters.take(letterPrint(letter.Letter()), maxLetters)
@@ -265,6 +269,7 @@ func (f *File) Retire(letters []*Sending, losses uint32) error {
 type Ticket struct {
 	record  string // is empty if it was not in the outbox then
 	cancels uint64
+	warned  uint64
 	Losses  uint32 // the conversation's count then
 }
 
@@ -273,7 +278,7 @@ func (t Ticket) IsLaterThan(other Ticket) bool { return t.record != "" && t.reco
 
 // TicketOf returns one from now on.
 func (c *Conversation) TicketOf(letter string) Ticket {
-	t := Ticket{cancels: c.cancels.last, Losses: c.State.Losses}
+	t := Ticket{cancels: c.cancels.last, warned: c.warned.last, Losses: c.State.Losses}
 	if r := c.queuedAs(letter); r != nil {
 		t.record = r.ID
 	}
@@ -282,9 +287,14 @@ func (c *Conversation) TicketOf(letter string) Ticket {
 
 // MayBeCancelled reports false for a letter that has left the outbox only if it was saved.
 func (c *Conversation) MayBeCancelled(t Ticket) bool {
-	_, cancelled := c.cancels.numberOf(letterPrint(t.record))
-	since := c.cancels.last - t.cancels
-	return cancelled || since > maxLetters || since > 0 && t.record == ""
+	return c.cancels.mayHaveTaken(t.record, t.cancels)
+}
+
+// mayHaveTaken reports whether a letter's record, which is empty if it is not known, may be among those after some number.
+func (n *numbering) mayHaveTaken(record string, after uint64) bool {
+	_, taken := n.numberOf(letterPrint(record))
+	since := n.last - after
+	return taken || since > maxLetters || since > 0 && record == ""
 }
 
 // WatchQueued returns a check of the letters that are now in the outbox. It gives ErrCancelled if one of them has been cancelled, as the file was last read.

@@ -30,7 +30,9 @@ func (c *Conversation) loadSealing(saved *savedSealing) (err error) {
 	}
 	c.Reporters, c.formerReporters, c.Newsroom = saved.Reporters, saved.Former, *cmp.Or(saved.Newsroom, new(Newsroom))
 	if c.naming = *cmp.Or(saved.Naming, new(naming)); saved.Naming == nil {
-		c.followFounders()
+		if c.followFounders(); c.formerReporters != nil {
+			c.naming.Generation = unknownGeneration
+		}
 		c.NoteEarlierNames(c.Newsroom.Changed)
 	}
 	return nil

@@ -167,6 +167,7 @@ func (s *session) statusOnLeaving(v *view, e *entry, ticket conversation.Ticket)
 	if e.ticket = ticket; s.file.MayBeCancelled(ticket) {
 		return statusCancelled
 	}
+	e.Warning = cmp.Or(e.Warning, s.file.WarningOf(ticket))
 	var gone lanternpost.Loss
 	var err error
 	judge := s.judgeByLedger

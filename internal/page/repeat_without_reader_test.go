@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"lanternpost"
+	"lanternpost/internal/directory/network"
+	"lanternpost/internal/invitation"
 	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
 )
@@ -39,5 +42,55 @@ func TestThePageWarnsOfARepeatThatMayHaveNoReader(t *testing.T) {
 				t.Error("a new letter got a warning")
 			}
 		})
+	}
+}
+
+// invite has the next run begin with an invitation that no newsroom key has signed.
+func (n *newsroom) invite(reporters ...seal.Card) {
+	later := invitation.Invitation{Inbox: n.cfg.Conversation.Invitation.Inbox(), Reporters: reporters, Authorities: []network.Authority{{Key: n.inbox.Key(), Address: "127.0.0.1:1"}}}
+	text, _, err := later.Encode()
+	n.cfg.Conversation.Invitation = testkit.Must(lanternpost.ParseInvitation(testkit.Must(text, err)))
+}
+
+func TestACodenameIsWarnedOfARepeatFromAnEarlierVisit(t *testing.T) {
+	t.Parallel()
+	for name, letter := range map[string]string{"a text": `{"key":%q,"text":"tip"}`, "a file": formOf(`{"key":%q,"files":["a"]}`, "1")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNewsroom(t, alice)
+			words := n.beginCodename()
+			warns := func(key string) bool {
+				_, answer := n.request("POST /api/letters", strings.NewReader(fmt.Sprintf(letter, key)), "Content-Type", kindOf(letter))
+				return strings.Contains(string(answer), "under a new key")
+			}
+			warns("first")
+			n.invite(bob.Card())
+			n.comeBack(words)
+			if !warns("first") {
+				t.Error("bob cannot open the repeat, and nothing says so")
+			}
+			n.expectTips(bob)
+			if once, again := warns("second"), warns("second"); once || again {
+				t.Error("a letter of this visit got a warning")
+			}
+		})
+	}
+}
+
+func TestThePageWarnsOfARepeatThatACommandDelivers(t *testing.T) {
+	t.Parallel()
+	n := begun(t, alice)
+	n.call(200, "POST /api/letters", `{"key":"key","text":"tip"}`)
+	n.invite(bob.Card())
+	n.cfg.Conversation.NewReporters = true
+	n.restart()
+	testkit.Must(0, n.server.sending.suspend(func() error {
+		n.call(202, "POST /api/letters?wait=false", `{"key":"key","text":"tip"}`)
+		n.call(202, "POST /api/letters?wait=false", textLetter("new"))
+		return n.command().Flush(t.Context())
+	}))
+	n.awaitStatuses("saved", "saved")
+	if letters := n.server.board.since(0).Entries; letters[0].Warning == "" || letters[1].Warning != "" {
+		t.Errorf("the repeat has the warning %q, and the new letter %q", letters[0].Warning, letters[1].Warning)
 	}
 }

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A repeat [adds nothing under its key](new-reporter-doubles-a-letter.md). The warning about that went only to `OnNotice`, which the page does not use, and the page's advice for the stopped letter did not mention a new key.
 
-**Fix.** The receipt carries the warning. The API has it in that letter's `warning`. The browser shows it in place of the readers, and offers to write the letter again. The advice names the new key. [Some repeats still get no warning](unreadable-repeat-untold.md).
+**Fix.** The receipt carries the warning. The API has it in that letter's `warning`. The browser shows it in place of the readers, and offers to write the letter again. The advice names the new key. [Other callers got it later](unreadable-repeat-untold.md).
 
 **Cost.** One more field in `Saved`, and one in the page's letters. After a restart, a half-sent letter can get the warning needlessly, if all of the conversation's first reporters have gone.
 
