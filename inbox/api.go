@@ -51,6 +51,7 @@ var apiErrors = []struct {
 	{ErrConflict, "conflict", http.StatusConflict},
 	{ErrKeyExpired, "key_expired", http.StatusConflict},
 	{store.ErrOutdated, "outdated", http.StatusConflict},
+	{errLate, "outdated", http.StatusPreconditionFailed},
 	{ErrExpired, "expired", http.StatusGone},
 	{ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{ErrFull, "full", http.StatusInsufficientStorage},
@@ -82,7 +83,7 @@ func sentAs(ref Ref) sentBody { return sentBody{Number: ref.Number, Ref: ref} }
 // shorter than 16 characters. Any other request needs a secret from [Inbox.AddToken].
 // With peers, use [Run] instead, since only that serves the API on the ports where [Connect] looks for each shard's leader.
 func (in *Inbox) Handler(token string) http.Handler {
-	mux := http.NewServeMux()
+	mux, clock := http.NewServeMux(), newAPIClock()
 	route := func(pattern string, answer func(*request) (any, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			call := newRequest(w, r)
@@ -191,12 +192,14 @@ func (in *Inbox) Handler(token string) http.Handler {
 		return r.unlessBad(func(ctx context.Context) (any, error) { return in.Events(ctx), nil })
 	})
 	mux.Handle("GET /metrics", in.metricsHandler())
+	timely := clock.guard(mux)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A browser must never treat what a source sent as a page.
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
 		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set(clockHeader, clock.now().String())
 		_, pattern := mux.Handler(r)
 		revocations := in.store.Revocations() // first, so that none falls between the two
 		ctx, err := in.admit(r.Context(), pattern, tokenOf(r), token)
@@ -210,7 +213,7 @@ func (in *Inbox) Handler(token string) http.Handler {
 			call.respond(nil, err)
 			return
 		}
-		in.serveUntilRevoked(mux, w, r.WithContext(ctx), revocations)
+		in.serveUntilRevoked(timely, w, r.WithContext(ctx), revocations)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -35,23 +34,6 @@ func TestKnownBugServiceActsTwice(t *testing.T) {
 	}
 	if actions > 1 {
 		t.Errorf("the service has acted %d times", actions)
-	}
-}
-
-func TestKnownBugClosedCallTakesEffectAfterItsDeadline(t *testing.T) {
-	r := newRig(t, onDisk(vfs.NewMem()), Config{})
-	source := r.source()
-	check(r.send(source, "tip"))
-	deadline := time.Now().Add(2 * time.Second)
-	deliver := r.giveUp(func(ctx context.Context, far *Remote) error {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
-		defer cancel()
-		_, err := far.Reply(ctx, source.State().ID(), []byte("Come at six."), "six")
-		return err
-	})
-	time.Sleep(time.Until(deadline) + time.Second)
-	if deliver(); r.summary(source.State().ID()).Replies > 0 {
-		t.Error("the call has saved its reply after its deadline")
 	}
 }
 

@@ -33,12 +33,13 @@ type Remote struct {
 	finder      *finder // nil if it has only one place
 	proofs      string
 	horizon     *store.Horizon
+	clocks      *clocks
 }
 
 // NewRemote returns a Remote for the API at a base URL.
 func NewRemote(base, token string) *Remote {
 	// No proxy setting or redirect can carry the token elsewhere, or turn a DELETE into a GET.
-	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil, nil, "", new(store.Horizon)}
+	return &Remote{strings.TrimSuffix(base, "/"), token, &http.Transport{DialContext: dialAPI, MaxIdleConnsPerHost: 64, ExpectContinueTimeout: time.Minute}, nil, nil, "", new(store.Horizon), &clocks{places: map[string][]sighting{}}}
 }
 
 // dialAPI makes a connection that sends nothing more once it is closed. The system would

@@ -34,13 +34,21 @@ func (r *Remote) findAmong(first []origin, offered func(routes) []origin) {
 	r.finder.grown = false
 }
 
+func (r *Remote) routesRequest(ctx context.Context, at origin) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.base+"/v1/machines", nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.token)
+	return requestAt(request, at), nil
+}
+
 func (r *Remote) askRoutes(ctx context.Context, at origin) (answer routes, _ error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://machine/v1/machines", nil)
+	request, err := r.routesRequest(ctx, at)
 	if err != nil {
 		return answer, err
 	}
-	request.Header.Set("Authorization", "Bearer "+r.token)
-	response, err := r.transport.RoundTrip(requestAt(request, at))
+	response, err := r.transport.RoundTrip(request)
 	if err != nil {
 		return answer, err
 	}
@@ -100,14 +108,14 @@ func targetOf(request *http.Request, shards int) int {
 func (r *Remote) roundTrip(transport *http.Transport, request *http.Request) (refusal *http.Response, failures error) {
 	f := r.finder
 	if f == nil {
-		return r.watchedTrip(transport, request, func() bool { return false })
+		return r.timedTrip(transport, request, func() bool { return false })
 	}
 	done := f.use()
 	shards, places := f.known()
 	shard, refusals, again, doubted := targetOf(request, shards), 0, true, false
 	var tried []*entrance
 	for at := f.choose(shard, nil); at != nil && again; {
-		response, err := r.watchedTrip(transport, requestAt(request, at.origin), func() bool { return f.isDeserted(at) })
+		response, err := r.timedTrip(transport, requestAt(request, at.origin), func() bool { return f.isDeserted(at) })
 		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
 			if doubted && response.StatusCode == http.StatusNotFound && deletesByName(request) {
 				response.StatusCode = http.StatusNoContent // the earlier try may have deleted it

@@ -40,7 +40,7 @@ The tester of the clients' record, a model, saw a late ban follow a lifting that
 A deletion now marks the files that are on their way to its stream, and a marked one is `outdated` as it commits, if its request has a horizon (`suite/LateEndOfAFile`). A caller that still waits must post it again.
 To check the row of the 256 again would have let the deletions of other streams keep a long file from ever arriving. The mark is a flag that earlier releases ignore.
 
-**Not taken.** A deadline in the call only shortens the time in which it can come late. To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
+**Not taken.** To ask outside the turn lets a read overtake the answer. To refuse a call if anything has touched its stream since it set out would starve a busy stream.
 
 **Tests.** `TestACallThatIsOnItsWayAsItsCallerLeavesChangesNothing`, `TestALeaderLearnsWhetherACallerStillWaits`, `TestACallerInTLSIsSeenToHangUp` and `TestAListShowsAReplyThatAProcessHangsInCommitting`.
 
@@ -49,7 +49,17 @@ A machine of an earlier release is not asked. Outside Linux, the reporters' port
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds: the inbox could ask the caller once more, but a caller can give up just after any answer, so some last step always looks the same in both.
 
-**Checked again** by a model that wrote none of this. The proof covers a caller that may give up at any moment. One that gives up only at a deadline could send that along, and the inbox could refuse the call from then on (`TestKnownBugClosedCallTakesEffectAfterItsDeadline`).
-That needs the deadline by the clock of the machine that is called, and so a reading of that clock before the call. It is not built, and so this is listed as a bug.
+**A call that has a deadline.** A model that wrote none of this saw that the proof covers only a caller that may give up at any moment. So `Remote` now sends its context's deadline along, or on the reporters' port the minute for which it waits for a small call's answer.
+The inbox refuses a call that arrives later, and looks at the deadline again wherever it looks at the socket, in the change's turn.
+The deadline is by a clock of the called process, which every answer shows. `Remote` adds the time since that answer arrived, less a thousandth for drift, so it errs early, by the way back of its quickest answer.
 
-**What a user can still meet.** A call that was given up, and that nothing has followed, still takes effect if a tunnel delivers it late. Repeat the call, or withdraw a reply by its key.
+| Other option | Why not |
+| --- | --- |
+| The caller's time of day | A caller whose clock is behind would have every call refused, and one whose clock is ahead would gain nothing. |
+| The time that is left | A proxy that holds the request holds that too. |
+| The latest answer's reading | One answer that took 30 s to arrive would make the next calls 30 s early. |
+
+It costs a `Remote` one more round trip if its first call at a machine is a change with a deadline, and one after each restart of the inbox. A call that is still in the inbox in the last moment before its deadline gets `unavailable`.
+`TestACallThatIsDeliveredAfterItsDeadlineChangesNothing`, `TestADeadlineCountsUntilTheCallHasItsTurn`, `TestCallsWithDeadlinesOutlastRestartsAndABalancer` and `TestADeadlineIsNeverLateAndASlowAnswerDoesNotMakeItEarly` test it.
+
+**What a user can still meet.** A call that was cancelled, and that nothing has followed, still takes effect if a tunnel delivers it late, though not after its deadline. A client in another language must [send its deadline](../../inbox/FORMAT.md#preconditions) itself, and a suspended inbox's clock stands still. Repeat the call, or withdraw a reply by its key.

@@ -11,7 +11,7 @@ import (
 // A change of the service's is made only if its caller still waits once the change has its lane's turn. So whatever
 // a caller does after it has given up comes after the change, or else the change is never made.
 
-var errCallerLeft = errors.New("the caller has closed its connection")
+var errCallerLeft = errors.New("the caller has closed its connection, or its deadline has passed")
 
 type (
 	callerKey    struct{}
@@ -19,8 +19,11 @@ type (
 )
 
 // WithCaller returns a context for the calls of one connection. left must answer at once, and from
-// the connection itself, since a process that has hung may commit before it notices anything else.
+// the connection itself, since a process that has hung may commit before it notices anything else. Any earlier sign of leaving counts too.
 func WithCaller(ctx context.Context, left func() bool) context.Context {
+	if earlier, known := ctx.Value(callerKey{}).(func() bool); known {
+		return context.WithValue(ctx, callerKey{}, func() bool { return left() || earlier() })
+	}
 	return context.WithValue(ctx, callerKey{}, left)
 }
 
