@@ -25,11 +25,13 @@ const maxCount = 1 << 62
 
 // syncCounts keeps, outside the inbox's folder, the most syncs that each shard has had in any store. A store that has fewer is not the latest.
 // The copy in memory is written before each receipt of this machine's. The one in the user's settings lags, but outlasts a reboot.
+// If a lone inbox has that on a second disk, it is synced before each receipt, and so shows a confirmed write that the store's disk has dropped.
 // Peers tell each other theirs.
 type syncCounts struct {
 	memory, lasting *proof.File
 	leaps           chan struct{} // holds a value once a count has begun a new era
 	forgotten       bool          // memory had none at the start, as after a reboot
+	onSecondDisk    bool
 
 	mu     sync.Mutex
 	counts [store.MaxShards]uint64
@@ -61,6 +63,7 @@ func (c Config) openCounts() *syncCounts {
 	}
 	dir, err := secondFolder()
 	counts.lasting = counts.open(c.Logger, filepath.Join(dir, name+".syncs"), err)
+	counts.onSecondDisk = !c.isReplicated() && areApart(dir, c.shardDir(0))
 	return counts
 }
 
@@ -102,8 +105,12 @@ func (s *syncCounts) keep(leapt bool) {
 
 func (s *syncCounts) note(shard int, syncs uint64) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.keep(s.raise(shard, syncs))
+	s.mu.Unlock()
+	if s.onSecondDisk {
+		s.saveLasting()
+		_ = s.lasting.Sync() // as in keep
+	}
 }
 
 // of returns 0 for an inbox that keeps no counts.

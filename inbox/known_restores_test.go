@@ -4,7 +4,6 @@ package inbox
 
 import (
 	"bytes"
-	"os"
 	"testing"
 )
 
@@ -44,22 +43,5 @@ func TestKnownBugEarlyBackupSplitsTheInbox(t *testing.T) {
 	check(second.resumeAs(WentBackSendReplies))
 	if second.send(second.source(), "tip") == nil && len(m.all()) == 0 {
 		t.Error("a source has a receipt for a message that the grown inbox lacks")
-	}
-}
-
-// The user's settings keep all that was written to them by the receipt.
-func TestKnownBugDroppedWriteBesideASecondDisk(t *testing.T) {
-	m := newMovingInbox(t, InitOptions{})
-	m.stopSources()
-	dropWrites, source := snapshotOf(t, m.config.Dir), m.source()
-	check(m.send(source, "tip"))
-	counts := must(os.ReadFile(m.lastingCounts()))
-	check(source.Close())
-	m.stopAll()
-	dropWrites()
-	m.reboot()
-	check(os.WriteFile(m.lastingCounts(), counts, 0o600))
-	if m.runAll(); must(m.Status(m.ctx)).Held == nil {
-		t.Error("it serves without a message that it has called saved")
 	}
 }

@@ -4,6 +4,12 @@ package inbox
 
 import "syscall"
 
+// areApart reports whether two paths are known to be on different file systems.
+func areApart(one, other string) bool {
+	var a, b syscall.Stat_t
+	return syscall.Stat(one, &a) == nil && syscall.Stat(other, &b) == nil && a.Dev != b.Dev
+}
+
 // depthOnOwnDisk returns how far a folder, or the one that it links to, lies below the top of its file system.
 // own is set if it is that top, or if home is on another.
 func depthOnOwnDisk(dir, home string) (depth int, own bool) {

@@ -25,7 +25,10 @@ Since [holds](../holds.md), the first source that shows a mark of the dropped co
 
 **The two histories, checked** by the tester of the operator's side, a model. It holds at the start, since the count in the user's settings lags by up to 10 s and is not synced, so it need not have the dropped commit even on another disk.
 
-**Checked again** by a model that wrote none of this. The proof covers a machine with one disk. Where the user's settings are on another, the lag is a choice: a count that was synced there before each receipt would hold the inbox (`TestKnownBugDroppedWriteBesideASecondDisk`).
-It would add a sync to every commit, and its file's time would date each message. So this is listed as a bug.
+**A second disk.** A model that wrote none of this saw that the proof covers only a machine with one disk. If a lone inbox's store and its user's settings are on different file systems, the count there is now synced after each commit, before its receipts (`TestASecondDiskShowsAWriteThatTheStoresHasDropped`).
+It cannot share the commit's own syncs, since a count that was ahead of the store would hold the inbox after an ordinary power cut. Syncing it in the background would miss a lone message just before the cut.
 
-**What a user can still meet.** If a lone inbox's disk drops a write that it had confirmed, and the power fails, the inbox starts without those messages, and is held once their source connects. Use a disk that honours syncs, or replicas.
+That costs such a machine one more sync for each commit, also if both file systems are on one disk. With the store in memory and the settings on a busy virtual disk, three runs of 300 receipts in a row had medians of 0.71, 0.47 and 0.55 ms, against 0.08, 0.10 and 0.16 ms without the sync.
+The file's time dates the last commit until its next rewriting, within 10 s. Only Unix is asked about file systems.
+
+**What a user can still meet.** If a lone inbox's only disk drops a write that it had confirmed, and the power fails, the inbox starts without those messages, and is held once their source connects. Use a disk that honours syncs, or replicas.

@@ -48,6 +48,14 @@ func (f *File) Save(record any) error {
 	return err
 }
 
+// Sync waits until what has been saved is on the disk.
+func (f *File) Sync() error {
+	if f == nil {
+		return nil
+	}
+	return f.file.Sync()
+}
+
 // Close leaves the file for the next process.
 func (f *File) Close() error {
 	if f == nil {
