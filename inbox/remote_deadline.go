@@ -70,7 +70,9 @@ func (c *clocks) tell(place string, due time.Time) (_ string, answered bool) {
 
 // dueOf returns when the caller of a request that may change something gives up, if that is known.
 func dueOf(transport *http.Transport, request *http.Request) (due time.Time, known bool) {
-	due, known = request.Context().Deadline()
+	if due, known = request.Context().Deadline(); known { // which may go by the wall clock, while sightings do not
+		due = time.Now().Add(time.Until(due))
+	}
 	// That timeout starts only once the body has gone, which takes no time if it is small.
 	if patience := transport.ResponseHeaderTimeout; patience > 0 && request.ContentLength <= message.ChunkSize && !carriesFile(request) && (!known || time.Until(due) > patience) {
 		due, known = time.Now().Add(patience), true
