@@ -37,6 +37,7 @@ func TestKnownBugServiceActsTwice(t *testing.T) {
 	}
 }
 
+// The inbox has seen the same as if the service's own database had gone back too.
 func TestKnownBugServiceActsTwiceBesideAReadableOldStore(t *testing.T) {
 	m := newMovingInbox(t, InitOptions{})
 	check(m.send(m.source(), "pay"))

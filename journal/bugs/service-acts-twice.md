@@ -60,4 +60,7 @@ A process that is killed, or that stops before the others, still lacks the last 
 **Why a readable old store is not used.** An acknowledgement says that the service has acted and has posted its replies, and the restore has taken those replies. Giving the message again is what makes the service post them again, so carrying the acknowledgement over would turn a repeat that the `id` shows into a reply that never comes.
 To carry over only those with no lost reply is what 8a2e8abd did. It cannot cover a message that was saved after the backup and has been deleted, since the old store no longer says whether the service acted on it. So every service would still need the `id`, and one that goes by it gains nothing.
 
-**Checked again** by a model that wrote none of this. That is a reason for a choice, and no proof. A message that both the backup and the old store have, with an acknowledgement and no lost reply, need not come again (`TestKnownBugServiceActsTwiceBesideAReadableOldStore`). So this is listed as a bug.
+**Checked again** by a model that wrote none of this. That is a reason for a choice, and no proof. A message that both the backup and the old store have, with an acknowledgement and no lost reply, seemed not to need repeating (`TestKnownBugServiceActsTwiceBesideAReadableOldStore`).
+
+**Two histories with a readable old store.** A service acts on a message and acknowledges it, and the inbox is then restored from a backup that has the message. In one history the service's own database stays. In the other it goes back too, as when both are restored to undo a faulty release of the service.
+The backup, the old store, the operator's commands and the service's next call are the same in both. The second history needs the message again, or a confirmed message is never acted on. So the acknowledgement shows that the service once acted, and not that the action stands. Only the service's stored `id` shows that.

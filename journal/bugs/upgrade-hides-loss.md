@@ -24,4 +24,4 @@ It now goes into the outbox, and leaves unsent only once the inbox has accepted 
 **Both pairs, checked** by the second reader of the replaced tests, a model. They hold. To try the store's text as message 140, a source needs the hash of place 139, and its state has only a print of that, or nothing.
 Marks do not help either: a rival copy that has the 140th text looks like a rival that has any other.
 
-**What a user can still meet.** Earlier releases kept too little of what they sent, so a restore can leave some of that unchecked. A file of the first release that a restore took before the source upgraded is lost untold, so the conversation says once how many files the inbox has had.
+**What a user can still meet.** Earlier releases kept too little of what they sent, so a restore can leave some of that unchecked. A file of the first release that a restore took before the source upgraded cannot be named. So the conversation says once how many files the inbox has had, and [that the inbox went back](old-copy-untold.md).
