@@ -21,6 +21,7 @@ import (
 type radio struct {
 	socket       atomic.Pointer[udp.Socket]
 	noUDP, noTCP atomic.Bool
+	pause        atomic.Int64 // nanoseconds for which the reader stops at each turn, as on a crowded machine
 }
 
 func (r *radio) attach(cfg *lanternpost.Config) {
@@ -43,6 +44,7 @@ func (r *radio) move() {
 }
 
 func (r *radio) Read(batch []udp.Datagram) (int, error) {
+	time.Sleep(time.Duration(r.pause.Load()))
 	for {
 		socket := r.socket.Load()
 		n, err := (*socket).Read(batch)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/inbox"
@@ -11,6 +12,13 @@ import (
 )
 
 func TestWatchersHearOfAnOutageThatTheCircuitOutlasts(t *testing.T) {
+	t.Parallel()
+	for name, pause := range map[string]time.Duration{"running": 0, "mostly stopped": time.Second} {
+		t.Run(name, func(t *testing.T) { watchAnOutage(t, pause) })
+	}
+}
+
+func watchAnOutage(t *testing.T, pause time.Duration) {
 	t.Parallel()
 	var r radio
 	c, ctx := newClient(t, r.attach), testkit.Context(t)
@@ -29,11 +37,13 @@ func TestWatchersHearOfAnOutageThatTheCircuitOutlasts(t *testing.T) {
 	await(lanternpost.Connected)
 	r.noTCP.Store(true)
 	r.noUDP.Store(true)
+	r.pause.Store(int64(pause))
 	delivery := testkit.Must(stream.Send(ctx, []byte("hello")))
 	await(lanternpost.PathDown)
 	if status := c.Status(); status.State != lanternpost.Failing || !errors.Is(status.Problem, lanternpost.ErrPathLost) {
 		t.Errorf("the client's status is %+v", status)
 	}
+	r.pause.Store(0)
 	r.noUDP.Store(false)
 	await(lanternpost.Connected)
 	if err := delivery.Wait(ctx); err != nil {

@@ -12,6 +12,8 @@ Status: fixed
 
 That put off the client's word that it is offline too, so on a crowded machine a stream was once down while its client was ready. To let a client's links count their pauses again moved 1 run of 200 to its second entry. So only the word that it is offline goes by the clock.
 
+That word still waited until the entry had been found late, which takes 600 ms of running. A client that was stopped nearly all the time so stayed ready, while its stream blamed the middles. `TestWatchersHearOfAnOutageThatTheCircuitOutlasts` failed for that on crowded machines. The clock now counts from the first unanswered packet. Our first guess was that the word came and went, and pauses with half a second of running between them showed nothing.
+
 **Cost.** A node that is stopped notices a dead peer later, by the length of its pauses.
 
-**Tests.** `TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence` and `TestAClientsOwnPausePutsOffItsTestOfAnotherEntry`.
+**Tests.** `TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence`, `TestAClientsOwnPausePutsOffItsTestOfAnotherEntry`, and the case `mostly stopped` of the watchers' test, which failed 8 runs of 8 before and none of 48 after.

@@ -78,7 +78,7 @@ func (u *User) Problem() (problem error) {
 func (u *User) Offline() bool { return u.Problem() != nil }
 
 func (g *guard) strandsCircuits() bool {
-	if !g.silent() || g.user.client.endpoint.Now()-g.absence.Since+g.absence.excused < offlineAfter {
+	if g.unansweredFor() < offlineAfter {
 		return false
 	}
 	for _, c := range g.circuits {
@@ -87,6 +87,17 @@ func (g *guard) strandsCircuits() bool {
 		}
 	}
 	return false
+}
+
+// unansweredFor goes by the clock, as streams do. So it also counts a silence that only the client's own pauses keep from being late.
+func (g *guard) unansweredFor() time.Duration {
+	switch {
+	case g.silent():
+		return g.user.client.endpoint.Now() - g.absence.Since + g.absence.excused
+	case g.link != nil && g.link.Silence() > 0 && g.link.Excused() > 0:
+		return g.link.Silence() + g.link.Excused()
+	}
+	return 0
 }
 
 // waitOnLink returns the wait for the answer that the entry owes on its link, or would if it were asked now.
