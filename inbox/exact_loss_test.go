@@ -104,6 +104,7 @@ type lossStory struct {
 	*restorable
 	*rand.Rand
 	held    map[string]uint64 // with their numbers at the inbox
+	gaps    []int             // the steps at which an earlier release skipped places, which the store cannot tell from deleted texts
 	backups []func()
 	copies  []*storyCopy
 	keys    []string
@@ -123,14 +124,17 @@ type storyCopy struct {
 	// hadLoss says that that release had passed a loss, without keeping what it took.
 	hadLoss bool
 	// strays counts the files that a later backup had brought back by its upgrade. Its marks cover those, until its first list.
-	strays   uint64
-	cameBack map[string]bool
+	strays uint64
+	// strayTexts has the numbers that its marks may cover likewise, although it holds no receipt with them.
+	strayTexts message.Runs
+	cameBack   map[string]bool
+	gapsSeen   []int
 }
 
 var stories = flag.Int("stories", 24, "how many seeds TestEachLossIsExactAndNothingArrivesTwice tries")
 
-// strayStory is the first seed with strays.
-const strayStory = 61
+// rareStories have strays, a gap that the source has never seen, or a text that came back under its earlier number.
+var rareStories = []uint64{61, 554, 856, 944, 974, 1495}
 
 func isFile(key string) bool { return key[0] == 'f' }
 
@@ -142,11 +146,21 @@ func (s *lossStory) texts() int {
 	return len(slices.DeleteFunc(slices.Collect(maps.Keys(s.held)), isFile))
 }
 
+func (s *lossStory) lastText() (last uint64) {
+	for key, number := range s.held {
+		if !isFile(key) {
+			last = max(last, number)
+		}
+	}
+	return last
+}
+
 // doubtful returns the texts that journal/unchecked-after-an-upgrade.md lets a copy call unchecked, if they are gone.
 func (s *lossStory) doubtful(c *storyCopy) message.Runs {
 	var numbers []uint64
+	strangeGap := slices.ContainsFunc(s.gaps, func(gap int) bool { return !slices.Contains(c.gapsSeen, gap) })
 	for key := range c.counted {
-		doubted := c.nameless[key] && c.hadLoss
+		doubted := c.nameless[key] && c.hadLoss || strangeGap
 		for other, number := range s.held {
 			inItsPlace, stranger := c.nameless[key] && number == c.numbers[key], !c.counted[other] || c.nameless[other] && number != c.numbers[other]
 			doubted = doubted || !isFile(other) && (inItsPlace || stranger && (s.unnamed[key] || s.unnamed[other]))
@@ -174,13 +188,16 @@ func (s *lossStory) connect(c *storyCopy) *message.Stream {
 			files = append(files, c.numbers[key])
 		}
 	}
+	told.UncheckedMessages = told.UncheckedMessages.Without(c.strayTexts.Without(message.RunsOf(texts...)))
 	if told.Messages.Without(message.RunsOf(absent...)) != nil || told.UncheckedFiles.Count() > c.strays || told.UncheckedMessages.Without(doubtful) != nil {
 		s.t.Fatalf("after %q, the inbox lacks messages %v, only %v are doubtful, and the source was told %+v", s.log, absent, doubtful, told)
 	}
 	if !slices.Equal(told.Messages.With(told.UncheckedMessages), message.RunsOf(texts...)) || told.Files.Count() != uint64(fileCount) || message.RunsOf(files...).Without(told.Files) != nil {
 		s.t.Fatalf("after %q, messages %v and %d files %v are gone, and the source was told %+v", s.log, texts, fileCount, files, told)
 	}
-	c.strays = 0
+	if c.strays, c.strayTexts = 0, nil; !c.old {
+		c.gapsSeen = slices.Concat(c.gapsSeen, s.gaps)
+	}
 	for key, number := range s.held {
 		if _, known := c.counted[key]; !known || c.nameless[key] && number != c.numbers[key] {
 			if c.counted[key] = true; !isFile(key) {
@@ -188,7 +205,7 @@ func (s *lossStory) connect(c *storyCopy) *message.Stream {
 			}
 		}
 		if delete(c.nameless, key); c.old {
-			c.cameBack[key] = !c.counted[key]
+			c.cameBack[key] = !c.counted[key] || !isFile(key) && number != c.numbers[key]
 		}
 	}
 	return source
@@ -200,9 +217,15 @@ func (s *lossStory) send(c *storyCopy, key string) {
 	if known := c.numbers[key]; isFile(key) && known != 0 && number != known || !isFile(key) && s.held[key] != 0 && number != s.held[key] {
 		s.t.Fatalf("after %q, the repeat has number %d", s.log, number)
 	}
+	if s.old && !isFile(key) && number > s.lastText()+1 {
+		s.gaps = append(slices.Clip(s.gaps), len(s.log))
+	}
 	c.counted[key], c.numbers[key], s.held[key] = true, number, number
 	s.unnamed[key] = s.unnamed[key] || s.old
 	delete(c.nameless, key)
+	if !isFile(key) {
+		delete(c.cameBack, key)
+	}
 	if got := len(s.all()); got != len(s.held) {
 		s.t.Fatalf("after %q, the inbox holds %d items for %v", s.log, got, s.held)
 	}
@@ -230,7 +253,7 @@ func (s *lossStory) step() {
 		s.backups[which]()
 	case choice < 10 && !c.old && len(s.copies) < 3:
 		s.note("fork %d", at)
-		s.copies = append(s.copies, &storyCopy{keeper: c.clone(), counted: maps.Clone(c.counted), numbers: maps.Clone(c.numbers), nameless: maps.Clone(c.nameless), hadLoss: c.hadLoss})
+		s.copies = append(s.copies, &storyCopy{keeper: c.clone(), counted: maps.Clone(c.counted), numbers: maps.Clone(c.numbers), nameless: maps.Clone(c.nameless), hadLoss: c.hadLoss, gapsSeen: c.gapsSeen})
 	default:
 		s.note("connect %d", at)
 		check(s.connect(c).Close())
@@ -238,10 +261,10 @@ func (s *lossStory) step() {
 }
 
 func (s *lossStory) backUp() {
-	restore, held, wasOld := s.snapshot(), maps.Clone(s.held), s.old
+	restore, held, gaps, wasOld := s.snapshot(), maps.Clone(s.held), s.gaps, s.old
 	s.backups = append(s.backups, func() {
 		restore()
-		if s.held = maps.Clone(held); wasOld && !s.old {
+		if s.held, s.gaps = maps.Clone(held), gaps; wasOld && !s.old {
 			s.downgrade(s.texts())
 		}
 	})
@@ -257,6 +280,7 @@ func (s *lossStory) upgradeSource() {
 			kept.Files, kept.FileCount = append(kept.Files, entry.Item), entry.Number
 		}
 	}
+	s.noteStrayTexts(c)
 	maps.DeleteFunc(c.counted, func(key string, counted bool) bool {
 		if !counted && isFile(key) && c.cameBack[key] {
 			c.strays++
@@ -269,9 +293,27 @@ func (s *lossStory) upgradeSource() {
 	c.ledger.CarryOn(c.state, kept)
 }
 
+// noteStrayTexts also forgets a receipt whose text the copy has since met under an earlier number. A real earlier release would have called it lost then.
+func (s *lossStory) noteStrayTexts(c *storyCopy) {
+	var receipts []uint64
+	last, stray := uint64(0), false
+	for key, number := range c.numbers {
+		if isFile(key) {
+			continue
+		} else if last = max(last, number); c.cameBack[key] {
+			stray, c.counted[key] = true, false
+		} else if c.counted[key] {
+			receipts = append(receipts, number)
+		}
+	}
+	if stray {
+		c.strayTexts = message.Runs{{1, last}}.Without(message.RunsOf(receipts...))
+	}
+}
+
 func TestEachLossIsExactAndNothingArrivesTwice(t *testing.T) {
-	for seed := range max(uint64(*stories), strayStory+1) {
-		if seed >= uint64(*stories) && seed != strayStory {
+	for seed := range max(uint64(*stories), slices.Max(rareStories)+1) {
+		if seed >= uint64(*stories) && !slices.Contains(rareStories, seed) {
 			continue
 		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

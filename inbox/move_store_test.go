@@ -21,6 +21,7 @@ import (
 type movingInbox struct {
 	founding bool // its replicas have yet to begin
 	*rig
+	newDir   func(testing.TB) string
 	machines []*peerRig
 	sources  []*message.Stream
 	rounds   int
@@ -41,11 +42,20 @@ func peerAddresses(count int) (peers []string) {
 }
 
 func newMovingInbox(t *testing.T, options InitOptions) *movingInbox {
-	dir := t.TempDir()
+	return movingInboxIn(t, options, testing.TB.TempDir)
+}
+
+// newQuietInbox is for a test that restores several machines, which takes thousands of syncs in turn.
+func newQuietInbox(t *testing.T, options InitOptions) *movingInbox {
+	return movingInboxIn(t, options, testkit.QuietDir)
+}
+
+func movingInboxIn(t *testing.T, options InitOptions, newDir func(testing.TB) string) *movingInbox {
+	dir := newDir(t)
 	options.Address = "inbox.test:1"
 	must(Init(dir, options))
 	identity, _, err := settingsIn(dir).identity()
-	m := &movingInbox{rig: &rig{t: t, ctx: testkit.Context(t), config: settingsIn(dir), identity: must(identity, err)}}
+	m := &movingInbox{newDir: newDir, rig: &rig{t: t, ctx: testkit.Context(t), config: settingsIn(dir), identity: must(identity, err)}}
 	m.machines, m.founding = []*peerRig{{rig: m.rig}}, m.config.isReplicated()
 	m.runAll()
 	for range 12 {
@@ -57,7 +67,7 @@ func newMovingInbox(t *testing.T, options InitOptions) *movingInbox {
 // addMachines gives each new peer a copy of the folder without its store.
 func (m *movingInbox) addMachines() {
 	for len(m.machines) < len(settingsIn(m.config.Dir).Peers) {
-		dir := m.t.TempDir()
+		dir := m.newDir(m.t)
 		for _, name := range folderFiles {
 			if content, err := os.ReadFile(filepath.Join(m.config.Dir, name)); err == nil {
 				check(os.WriteFile(filepath.Join(dir, name), content, 0o600))
@@ -203,7 +213,7 @@ func TestSourcesAndConsumersCarryOnAcrossABackupThatLacksNothing(t *testing.T) {
 	for _, peers := range []int{0, 3, 4} {
 		t.Run(fmt.Sprint(peers), func(t *testing.T) {
 			t.Parallel()
-			m := newMovingInbox(t, InitOptions{Peers: peerAddresses(peers), Shards: 4})
+			m := newQuietInbox(t, InitOptions{Peers: peerAddresses(peers), Shards: 4})
 			m.carriesOnAcross(func() {
 				backup := watchedBuffer{text: "pages/2/0", do: func() {
 					for i, p := range m.machines[:peers] {
@@ -230,7 +240,7 @@ func TestSourcesAndConsumersCarryOnAcrossABackupThatLacksNothing(t *testing.T) {
 
 func TestABackupChangesTheNumberOfMachines(t *testing.T) {
 	t.Parallel()
-	m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 4})
+	m := newQuietInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 4})
 	for _, count := range []int{4, 0} {
 		m.carriesOnAcross(func() {
 			var backup bytes.Buffer

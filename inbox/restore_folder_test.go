@@ -134,19 +134,19 @@ func TestARestoreDoesNotMakeAPeerALoneInbox(t *testing.T) {
 
 func TestABackupNeverDecidesThePeers(t *testing.T) {
 	t.Parallel()
-	m, peers := newMovingInbox(t, InitOptions{}), peerAddresses(3)
+	m, peers := newQuietInbox(t, InitOptions{}), peerAddresses(3)
 	early := m.backUpAndStop()
 	check(Grow(m.ctx, m.config.Dir, peers))
 	m.runAll()
 	for _, backup := range [][]byte{early, m.backUpAndStop()} {
 		for _, c := range []Config{{}, {Alone: true, Peers: peers}} {
-			c.Dir = t.TempDir()
+			c.Dir = m.newDir(t)
 			if err := Restore(m.ctx, c, bytes.NewReader(backup)); !errors.Is(err, errWhichMachines) || len(folderOf(c.Dir)) > 0 {
 				t.Errorf("with %v: %v", c.Peers, err)
 			}
 		}
 		for _, c := range []Config{{Alone: true}, {Peers: peers}, {Peers: peerAddresses(3)}} {
-			c.Dir = t.TempDir()
+			c.Dir = m.newDir(t)
 			check(Restore(m.ctx, c, bytes.NewReader(backup)))
 			if got := settingsIn(c.Dir); !got.HasPeers(c.Peers) {
 				t.Errorf("the peers are %v, want %v", got.Peers, c.Peers)
