@@ -105,7 +105,7 @@ func TestATransferKeepsItsCircuitWhileItWaitsForItsTurn(t *testing.T) {
 			})
 			waits := slices.Sorted(slices.Values(r.Waits))
 			t.Logf("the files took %v, %v and %v", waits[0], waits[users/2], waits[len(waits)-1])
-			within(t, "the longest wait in s", waits[len(waits)-1].Seconds(), 60, 300)
+			within(t, "the longest wait in s", waits[len(waits)-1].Seconds(), 80, 300) // their cells alone take the CPU 83 s
 			within(t, "the first quarter's wait, over the longest", float64(waits[users/2])/float64(waits[len(waits)-1]), 0, 0.75)
 			if r.Broken+r.FailedOpens+r.GivenUp+len(r.Violations) > 0 {
 				t.Errorf("%d circuits broke, %d did not open and %d were given up; violations: %v", r.Broken, r.FailedOpens, r.GivenUp, r.Violations)
