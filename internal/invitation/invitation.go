@@ -13,10 +13,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
+	"lanternpost/internal/base/lazy"
 	"lanternpost/internal/directory/network"
 	"lanternpost/internal/message"
 	"lanternpost/internal/seal"
@@ -45,11 +45,11 @@ var (
 	// firstDigits begin every invitation.
 	firstDigits = digits.EncodeToString([]byte(`{"version"`))
 	// base64Lines may be a part of a saved mail.
-	base64Lines = regexp.MustCompile(`(?m)(^[A-Za-z0-9+/=]+\r?$\n?)+`)
+	base64Lines = lazy.Regexp(`(?m)(^[A-Za-z0-9+/=]+\r?$\n?)+`)
 	// filler is what UTF-16 and a saved mail put anywhere, even within markup.
 	filler = strings.NewReplacer("\x00", "", "=\r\n", "", "=\n", "")
 	// markup is what HTML, rich text, a saved mail and quoting with initials put between the lines.
-	markup = regexp.MustCompile(`</?[a-zA-Z][^<>]{0,500}>|<\w+\s+[\w-]+=[^<>]*>|&#?\w{1,8};|\\'\w\w|\\[a-z]+-?\d*|=[0-9A-F]{2}|(?m:^([ >]*[A-Za-z]{1,4}>)+)`)
+	markup = lazy.Regexp(`</?[a-zA-Z][^<>]{0,500}>|<\w+\s+[\w-]+=[^<>]*>|&#?\w{1,8};|\\'\w\w|\\[a-z]+-?\d*|=[0-9A-F]{2}|(?m:^([ >]*[A-Za-z]{1,4}>)+)`)
 	// lookalikes are the digits that base 32 leaves out since they pass for its letters.
 	lookalikes = strings.NewReplacer("0", "O", "1", "I", "8", "B")
 
@@ -170,7 +170,7 @@ func unwrap(text string) ([]byte, error) {
 		return nil, errors.New("it is too long for an invitation")
 	}
 	blocks := blocksIn(text)
-	for _, part := range base64Lines.FindAllString(text, -1) {
+	for _, part := range base64Lines().FindAllString(text, -1) {
 		decoded, _ := base64.StdEncoding.DecodeString(part) // what is no such part holds no block
 		blocks = append(blocks, blocksIn(string(decoded))...)
 	}
@@ -203,7 +203,7 @@ type block struct {
 }
 
 func blocksIn(text string) (blocks []block) {
-	for i, opened := range strings.Split(essence(markup.ReplaceAllString(filler.Replace(text), "")), opening) {
+	for i, opened := range strings.Split(essence(markup().ReplaceAllString(filler.Replace(text), "")), opening) {
 		pieces := strings.Split(opened, closing)
 		for j, piece := range pieces {
 			if closed := j < len(pieces)-1; closed || i > 0 && j == 0 {

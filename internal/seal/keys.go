@@ -6,23 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/lazy"
 )
 
 // MaxReporters is the most to whom a tip is sealed.
 const MaxReporters = 32
 
-var nameForm = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,31}$`)
+var nameForm = lazy.Regexp(`^[a-z0-9][a-z0-9_-]{0,31}$`)
 
 // ParseName returns a reporter's or a token's name in lower case. It is ASCII, so that none can pass for another.
 func ParseName(text string) (string, error) {
 	name := strings.ToLower(strings.TrimSpace(text))
-	if !nameForm.MatchString(name) {
+	if !nameForm().MatchString(name) {
 		return "", fmt.Errorf("%.40q is not a name: use up to 32 letters from a to z, digits, hyphens and underscores", text)
 	}
 	return name, nil

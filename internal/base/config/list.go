@@ -2,17 +2,18 @@ package config
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/BurntSushi/toml"
+
+	"lanternpost/internal/base/lazy"
 )
 
 // The TOML library forgets comments and layout, so a list in a file that people keep is changed in its text.
 
 // tomlToken matches a comment, a string of any of the four kinds, a bare word or a sign.
-var tomlToken = regexp.MustCompile(`#.*|(?s:"""(?:\\.|[^\\])*?"{3,5}|'''.*?'{3,5})|"(?:\\.|[^\\"])*"|'[^']*'|[\w-]+|\S`)
+var tomlToken = lazy.Regexp(`#.*|(?s:"""(?:\\.|[^\\])*?"{3,5}|'''.*?'{3,5})|"(?:\\.|[^\\"])*"|'[^']*'|[\w-]+|\S`)
 
 type token struct {
 	text       string
@@ -34,7 +35,7 @@ func findList(text, key string) ([]token, error) {
 		return nil, err
 	}
 	var tokens []token
-	for _, at := range tomlToken.FindAllStringIndex(text, -1) {
+	for _, at := range tomlToken().FindAllStringIndex(text, -1) {
 		if text[at[0]] != '#' {
 			tokens = append(tokens, token{text[at[0]:at[1]], at[0], at[1]})
 		}

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"math"
 	"math/big"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
+
+	"lanternpost/internal/base/lazy"
 )
 
 // Rate is bits a second. Its text needs a unit: "20 Mbit/s", "20 Mbps" or "2.5 MB/s".
@@ -39,14 +40,14 @@ var prefixes = map[string]int64{
 const quantity = `(?i)^(\d{1,19}(?:\.\d{1,12})?)[\s\pZ]*([kmgt]i?)?`
 
 var (
-	ratePattern = regexp.MustCompile(quantity + `(bits?|bytes?|b)(/s|/sec|ps)?$`)
-	sizePattern = regexp.MustCompile(quantity + `(?:bytes?|b)$`)
-	daysPattern = regexp.MustCompile(`^(\d{1,6})d(.*)$`)
+	ratePattern = lazy.Regexp(quantity + `(bits?|bytes?|b)(/s|/sec|ps)?$`)
+	sizePattern = lazy.Regexp(quantity + `(?:bytes?|b)$`)
+	daysPattern = lazy.Regexp(`^(\d{1,6})d(.*)$`)
 )
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Rate) UnmarshalText(text []byte) error {
-	match := ratePattern.FindStringSubmatch(strings.TrimSpace(string(text)))
+	match := ratePattern().FindStringSubmatch(strings.TrimSpace(string(text)))
 	if match == nil {
 		return fmt.Errorf(`%q is not a rate: want a number and a unit, such as "20 Mbit/s" or "2.5 MB/s"`, text)
 	}
@@ -64,7 +65,7 @@ func (r *Rate) UnmarshalText(text []byte) error {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Size) UnmarshalText(text []byte) error {
-	match := sizePattern.FindStringSubmatch(strings.TrimSpace(string(text)))
+	match := sizePattern().FindStringSubmatch(strings.TrimSpace(string(text)))
 	if match == nil {
 		return fmt.Errorf(`%q is not a size: want a number and a unit, such as "500 GB" or "256 MiB"`, text)
 	}
@@ -74,7 +75,7 @@ func (s *Size) UnmarshalText(text []byte) error {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
 	rest := strings.ToLower(strings.Join(strings.Fields(string(text)), ""))
-	if match := daysPattern.FindStringSubmatch(rest); match != nil {
+	if match := daysPattern().FindStringSubmatch(rest); match != nil {
 		days, _ := strconv.Atoi(match[1])
 		rest = strconv.Itoa(24*days) + "h" + match[2]
 	}

@@ -8,9 +8,10 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"lanternpost/internal/base/lazy"
 )
 
 const (
@@ -21,10 +22,10 @@ const (
 )
 
 var (
-	transportName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,23}$`)
-	hostName      = regexp.MustCompile(`^[a-z0-9_][a-z0-9_.-]{0,252}$`)
-	fingerprint   = regexp.MustCompile(`^[0-9a-fA-F]{40}$`)
-	lineBreak     = regexp.MustCompile(`\r\n?|\n`)
+	transportName = lazy.Regexp(`^[a-z_][a-z0-9_]{0,23}$`)
+	hostName      = lazy.Regexp(`^[a-z0-9_][a-z0-9_.-]{0,252}$`)
+	fingerprint   = lazy.Regexp(`^[0-9a-fA-F]{40}$`)
+	lineBreak     = lazy.Regexp(`\r\n?|\n`)
 
 	errNotALine = errors.New(`it is not like "wss://example.org/SECRET" or "obfs4 192.0.2.7:443 cert=… iat-mode=0"`)
 )
@@ -61,7 +62,7 @@ func Parse(text string) (Line, error) {
 	switch {
 	case len(words) > 0 && strings.HasPrefix(strings.ToLower(words[0]), "wss://"):
 		return parseWebSocket(words[0], words[1:])
-	case len(words) > 1 && transportName.MatchString(strings.ToLower(words[0])):
+	case len(words) > 1 && transportName().MatchString(strings.ToLower(words[0])):
 		return parsePluggable(strings.ToLower(words[0]), words[1], words[2:])
 	}
 	return Line{}, errNotALine
@@ -75,7 +76,7 @@ func parseWebSocket(text string, options []string) (Line, error) {
 	site.Host = strings.ToLower(site.Host)
 	port := cmp.Or(site.Port(), "443")
 	line := Line{site: site, address: net.JoinHostPort(site.Hostname(), port)}
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || !hostName.MatchString(site.Hostname()) && !isAddress(line.address) {
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || !hostName().MatchString(site.Hostname()) && !isAddress(line.address) {
 		return Line{}, errors.New("its URL has no valid host and port")
 	}
 	if len(site.Path) < 2 {
@@ -99,7 +100,7 @@ func parsePluggable(transport, address string, words []string) (Line, error) {
 	if !isAddress(address) {
 		return Line{}, errors.New(`its address is not like "192.0.2.7:443" or "[2001:db8::7]:443"`)
 	}
-	if len(words) > 0 && fingerprint.MatchString(words[0]) { // which only Tor has a use for
+	if len(words) > 0 && fingerprint().MatchString(words[0]) { // which only Tor has a use for
 		words = words[1:]
 	}
 	escape := strings.NewReplacer(`\`, `\\`, `;`, `\;`, `=`, `\=`).Replace
@@ -121,7 +122,7 @@ func parsePluggable(transport, address string, words []string) (Line, error) {
 // ParseList returns the bridges of a text that has one on each line, between blank lines and comments.
 // A text with none is refused, since its user would then connect directly.
 func ParseList(text string) (lines []string, _ error) {
-	for i, line := range lineBreak.Split(strings.TrimPrefix(text, "\ufeff"), -1) {
+	for i, line := range lineBreak().Split(strings.TrimPrefix(text, "\ufeff"), -1) {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
@@ -145,7 +146,7 @@ func ParseTransports(items []string) (map[string]string, error) {
 		}
 		name, program, _ := strings.Cut(item, "=")
 		name, program = strings.ToLower(strings.TrimSpace(name)), strings.TrimSpace(program)
-		if !transportName.MatchString(name) || program == "" {
+		if !transportName().MatchString(name) || program == "" {
 			return nil, fmt.Errorf(`the transport %q is not like "obfs4=/usr/bin/obfs4proxy"`, item)
 		}
 		transports[name] = program

@@ -84,10 +84,10 @@ func FuzzParse(f *testing.F) {
 		if again, err := Parse(listed[0]); err != nil || !reflect.DeepEqual(again, line) {
 			t.Errorf("it is another bridge in a list: %v", err)
 		}
-		if host, _, err := net.SplitHostPort(line.address); err != nil || !isAddress(line.address) && (line.site == nil || !hostName.MatchString(host)) {
+		if host, _, err := net.SplitHostPort(line.address); err != nil || !isAddress(line.address) && (line.site == nil || !hostName().MatchString(host)) {
 			t.Errorf("the address %q", line.address)
 		}
-		if (line.site == nil) != transportName.MatchString(line.transport) || len(line.arguments) > maxArguments {
+		if (line.site == nil) != transportName().MatchString(line.transport) || len(line.arguments) > maxArguments {
 			t.Errorf("the transport %q, with %q", line.transport, line.arguments)
 		}
 	})
