@@ -197,10 +197,13 @@ func (c Config) possiblePeers(m plan.Map) (numbers []int, _ error) {
 // listenAddressOfPeer returns where this machine listens if it is that one. Many hosts files give a machine's own name
 // a loopback or a private address, which its peers do not call, so the machine then listens on every interface.
 func (c Config) listenAddressOfPeer(ctx context.Context, m plan.Map, number int, lookUp lookUpFunc) string {
+	found := map[string][]netip.Addr{}
 	leadsTo := func(peer plan.Machine, wanted func(netip.Addr) bool) bool {
 		host, _, _ := net.SplitHostPort(peer.Address)
-		found, _ := lookUp(ctx, "ip", host) // a name that fails is not in the hosts file
-		return slices.ContainsFunc(found, wanted)
+		if _, asked := found[host]; !asked {
+			found[host], _ = lookUp(ctx, "ip", host) // a name that fails is not in the hosts file
+		}
+		return slices.ContainsFunc(found[host], wanted)
 	}
 	isElsewhere := func(peer plan.Machine) bool { return !leadsTo(peer, netip.Addr.IsLoopback) }
 	isPrivateHere := func(a netip.Addr) bool { return a.IsPrivate() && hasAddress(netip.AddrPortFrom(a, 1)) }

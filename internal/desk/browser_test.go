@@ -89,7 +89,7 @@ func TestAReporterWorksByKeyboard(t *testing.T) {
 	tab.Sees("Bob here")
 	tab.Sees("Received")
 	tab.Look("source")
-	b.expect(s, disguised+" | "+markup+strings.Repeat("W", 300)+" | alice>alice | alice: Who else was there? | terms.txt | alice: Bob knows the company | alice>bob | bob: Bob here")
+	b.expect(s, disguised+" | "+markup+strings.Repeat("W", 300)+" | alice>alice | alice: Withdrew a reply. The source had not confirmed it, but may have read it under a codename. | alice: Who else was there? | terms.txt | alice: Bob knows the company | alice>bob | bob: Bob here")
 	tab.Press("back")
 	tab.Holds("the focus is back at the source", `document.activeElement.matches("#rows button")`)
 

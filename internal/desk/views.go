@@ -165,7 +165,7 @@ func (s *Server) getThread(r *http.Request, id inbox.StreamID) (any, error) {
 	}
 	reading := s.desk.Reading(id)
 	for _, e := range history.Entries {
-		shown := entry{Kind: e.Kind, Ref: e.Ref, Name: e.Name, Time: e.Time, By: e.By, Former: e.Former, Outsider: e.Outsider, Text: inert.Decode(e.Text), File: e.File}
+		shown := entry{Kind: e.Kind, Ref: e.Ref, Name: e.Name, Time: e.Time, By: e.By, Former: e.Former, Outsider: e.Outsider, Text: inert.ShowBytes(inert.Decode(e.Text)), File: e.File}
 		shown.IsCut, shown.Namesake = e.IsCut, e.Namesake
 		shown.Unread = e.IsNewsTo(s.desk.Name()) && !reading.Has(e.Name)
 		if e.Hidden != nil {
@@ -191,5 +191,5 @@ func (s *Server) getText(r *http.Request, id inbox.StreamID) (any, error) {
 	}
 	after, _ := inbox.ParseRef(r.URL.Query().Get("after")) // or else from the start
 	text, err := s.desk.Thread(id).Text(r.Context(), ref, after)
-	return map[string]string{"text": text}, err
+	return map[string]string{"text": inert.ShowBytes(text)}, err
 }

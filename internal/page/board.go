@@ -48,6 +48,7 @@ type view struct {
 	Download    progress            `json:"download,omitzero"`
 	Awaits      lanternpost.Awaited `json:"awaits,omitzero"`
 	Problems    map[string]string   `json:"problems"`
+	Blocked     string              `json:"blocked,omitzero"` // the one problem that is worth telling
 	Loss        *loss               `json:"loss,omitzero"`
 	Entries     []entry             `json:"entries"`
 	Stranded    int                 `json:"stranded,omitzero"` // letters that were queued when the page closed, or a codename left
@@ -160,6 +161,9 @@ func (b *board) since(version uint64) view {
 	defer b.mu.Unlock()
 	v := b.view
 	v.Problems, v.Entries = maps.Clone(v.Problems), nil
+	if v.Problems["sending"] == adviceOnBan || v.Problems["receiving"] == adviceOnBan {
+		v.Blocked = adviceOnBan
+	}
 	for _, e := range b.Entries {
 		if e.version > version {
 			v.Entries = append(v.Entries, e.clone())

@@ -24,7 +24,7 @@ func (s *Server) postInvitation(_ http.ResponseWriter, r *http.Request) (any, er
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.Conversation.Invitation != nil || s.life.Err() != nil {
+	if s.board.phase() != phaseInvitation || s.life.Err() != nil {
 		return nil, errInvited
 	}
 	invited, err := s.ParseInvitation(given.Text)
@@ -33,6 +33,20 @@ func (s *Server) postInvitation(_ http.ResponseWriter, r *http.Request) (any, er
 	}
 	s.Conversation.Invitation = invited
 	s.board.set(func(v *view) { v.invite(invited, phaseNew); v.Stored = !s.isNew() })
+	return nil, nil
+}
+
+// deleteInvitation asks for another, as long as no conversation has been opened.
+func (s *Server) deleteInvitation(http.ResponseWriter, *http.Request) (any, error) {
+	if err := s.checkUndecided(); err != nil { // so as not to wait for an upload
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.talk != nil || s.life.Err() != nil {
+		return nil, errOpen
+	}
+	s.board.set(func(v *view) { v.Phase, v.Fingerprint, v.Reporters, v.Stored = phaseInvitation, "", nil, false })
 	return nil, nil
 }
 

@@ -53,6 +53,9 @@ const adviceOnNoReader = adviceOnFormerKey + ". That sends it under a new key, w
 // adviceOnOverdue goes with the state's reporter_news.
 const adviceOnOverdue = "your messages are held back, since the newsroom has not confirmed its reporters in time. They leave once it has, or you agree to send them all the same"
 
+// adviceOnBan is the same for sending and receiving.
+const adviceOnBan = "the newsroom has blocked this conversation, so it takes no messages and gives no replies. Keep your own copy of all that is not saved"
+
 // session keeps a conversation's calls running, and a board of what they tell.
 type session struct {
 	Config
@@ -238,6 +241,8 @@ func (s *session) report(work string, err error) {
 		words = adviceOnNoReader
 	} else if errors.Is(err, conversation.ErrFormerKey) {
 		words = adviceOnFormerKey
+	} else if errors.Is(err, lanternpost.ErrBanned) {
+		words = adviceOnBan
 	} else if overdue {
 		words = adviceOnOverdue
 	} else if err != nil && !errors.Is(err, errUnacknowledged) && !ownTurn {

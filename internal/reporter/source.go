@@ -99,7 +99,7 @@ func cut(text string, most int) string {
 		}
 		text = text[:most]
 	}
-	return strings.ToValidUTF8(text, string(utf8.RuneError))
+	return inert.ShowBytes(text)
 }
 
 // Listed is a source, with the colleague who has taken it, if any.

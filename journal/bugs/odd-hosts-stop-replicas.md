@@ -7,7 +7,7 @@ Status: fixed
 | Every host | Before | Now |
 | --- | --- | --- |
 | The resolver ignores questions for IPv6. | No replica reached another, and no relay was listed. | It works, and a text takes 0.2 s. |
-| The first of two resolvers is down. | No replica reached another. | It works, but each look-up takes 5 s, and so does a first text. |
+| The first of two resolvers is down. | It worked, but each look-up took 5 s, and so did a first text. The replicas took 31 s to start. | The same |
 | The hosts file gives the machine's name both 127.0.1.1 and its public address. | Relays published the first, and were refused. | It works. |
 | The hosts file gives a replica's name its private address, while its peers call the public one. | It listened only at the first, and no shard served. | It works. |
 | `/dev/shm` is read-only. | A replica ended with `mkdir`'s error. | It also says to set `RUNTIME_DIRECTORY`. |

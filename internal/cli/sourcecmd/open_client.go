@@ -15,6 +15,7 @@ type pageClient struct {
 
 	mu      sync.Mutex
 	client  *lanternpost.Client // or nil
+	invited *lanternpost.Invitation
 	mayKeep bool
 	close   func() error
 }
@@ -23,7 +24,7 @@ type pageClient struct {
 func (p *pageClient) connect(invitation *lanternpost.Invitation, mayKeep bool) (_ *lanternpost.Client, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.client != nil && p.mayKeep == mayKeep {
+	if p.client != nil && p.invited == invitation && p.mayKeep == mayKeep {
 		return p.client, nil
 	}
 	p.drop()
@@ -35,7 +36,7 @@ func (p *pageClient) connect(invitation *lanternpost.Invitation, mayKeep bool) (
 		flags.StateDir, flags.MemoryOnly = "", true
 	}
 	rig.Of(&network).Asleep = true // whoever only looks at the page must not show on a watched network
-	p.mayKeep = mayKeep
+	p.invited, p.mayKeep = invitation, mayKeep
 	p.client, p.close, err = flags.openWith(network, p.logger)
 	return p.client, err
 }

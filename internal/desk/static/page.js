@@ -1,4 +1,4 @@
-import {$, ask, button, count, element, plainName, sentence, setText, showSize, signIn} from "/shared.js";
+import {$, ask, button, count, element, pause, plainName, sentence, setText, showSize, signIn} from "/shared.js";
 
 const pageRows = 100, clearedAtOnce = 100, mostShown = 4000;
 const glance = 400, leastVisible = 40; // an entry is read once so many pixels of it have been on the screen for so many milliseconds
@@ -27,6 +27,15 @@ function say(id, words, failed = false) {
   $(id).classList.toggle("warning", failed);
   clearTimeout(fading.get(id));
   if (!failed) fading.set(id, setTimeout(() => setText($(id), ""), 12000));
+  uncoverFocus();
+}
+
+// uncoverFocus moves the notices to the window's top while they would lie on a field that has the focus.
+function uncoverFocus() {
+  if (stopped) return;
+  $("notices").classList.remove("high");
+  const notices = $("notices").getBoundingClientRect(), field = document.activeElement.closest("textarea")?.getBoundingClientRect();
+  $("notices").classList.toggle("high", !!field && field.bottom > notices.top && field.top < notices.bottom && field.left < notices.right);
 }
 
 // attempt returns a handler that does one thing at a time, and tells of a failure.
@@ -111,7 +120,12 @@ function makeRow(row) {
     element("bdi", "preview", plainName(row.preview.replace(/\s+/g, " ")) || (row.tips ? "A tip with no words." : "No tip is left, only a reply.")),
     element("span", "", row.unread > 0 && element("span", "tag new", row.unread + " unread"), row.files > 0 && element("span", "tag", count(row.files, "file")),
       row.owner && element("span", "tag", "Taken by " + who(row.owner)), row.banned && element("span", "tag", "Banned"), row.unfinished && element("span", "tag", "Still being read")));
-  return element("li", row.unread ? "unread" : "", element("label", "", box), opener);
+  const skip = Object.assign(element("a", "skip", "Go to Ban and Delete"), {href: "/"}); // shows only with the focus, beside a tick
+  skip.onclick = event => {
+    event.preventDefault();
+    $("ban-many").focus();
+  };
+  return element("li", row.unread ? "unread" : "", element("label", "", box), skip, opener);
 }
 
 function showList() {
@@ -124,7 +138,7 @@ function showList() {
   setText($("total"), selected.size ? `${selected.size} selected` : listing.matching ? `Select all ${listing.matching}` : none);
   Object.assign($("all"), {checked: selected.size > 0, indeterminate: selected.size > 0 && selected.size < listing.matching, disabled: !listing.matching && !selected.size});
   setText($("unsealed"), listing.unsealed ? `${count(listing.unsealed, "source")} wrote without sealing. Only the inbox’s operator can read that, so ask them.` : "");
-  setText($("wordy"), listing.wordy ? `${count(listing.wordy, "other source")} wrote so much that the latest texts were not searched.` : "");
+  setText($("wordy"), listing.wordy ? `${count(listing.wordy, "other source")} could be searched only in part, since they wrote so much.` : "");
   $("many").hidden = !selected.size;
   $("more").hidden = listing.rows.length >= listing.matching;
 }
@@ -161,6 +175,7 @@ function choose(id, name) {
   $("desk").classList.toggle("reading", !!open);
   showList();
   if (!open) return ([...$("rows").children].find(node => node.key === before?.id)?.querySelector("button") ?? $("heading")).focus();
+  if (!history.state?.reading) history.pushState({reading: true}, ""); // so that the browser's Back leads to the list
   setText($("name"), name);
   setText($("standing"), "Opening…");
   setText($("gaps"), "");
@@ -412,10 +427,14 @@ function confirmed(question, consequence, verb, ...extras) {
   return new Promise(resolve => $("confirm").onclose = () => resolve($("confirm").returnValue === "yes"));
 }
 
+// withdraw leaves a note, since nothing else would show that there was a reply.
 async function withdraw(id, {ref}) {
+  const {tips, readers} = open.view;
   if (!await confirmed("Withdraw this reply?", "It is deleted from the inbox. If the source has fetched it already, they keep it.", "Withdraw")) return;
   const {fate} = await call("DELETE", `sources/${id}/replies/${ref}`);
-  say("outcome", "The reply is deleted. " + (fate === "taken" ? "The source had received it." : fate === "withdrawn" ? "The source had not confirmed it, but may have read it under a codename." : "The source may have received it."));
+  const reach = fate === "taken" ? "The source had received it." : fate === "withdrawn" ? "The source had not confirmed it, but may have read it under a codename." : "The source may have received it.";
+  const unnoted = tips > 0 && await call("POST", `sources/${id}/notes`, {key: "withdrawn-" + ref, text: "Withdrew a reply. " + reach, readers}).then(() => "", error => " No note of that is known to be saved. " + error.message);
+  say("outcome", "The reply is deleted. " + reach + (unnoted || ""), !!unnoted);
   await loadSource();
   $("name").focus();
 }
@@ -496,20 +515,6 @@ async function ban(rows) {
 
 // Following the program
 
-// A new tab has no ticket, so it asks the open ones for their token. Only this program's own pages can hear that.
-const tabs = new BroadcastChannel("tabs");
-
-async function joinOtherTabs() {
-  try {
-    tabs.onmessage = ({data}) => data ? sessionStorage.token ??= data : stopped || sessionStorage.token && tabs.postMessage(sessionStorage.token);
-    if (location.hash || sessionStorage.token) return;
-    tabs.postMessage("");
-    for (let i = 0; i < 20 && !sessionStorage.token; i++) await pause(100);
-  } catch {} // a browser that allows no storage has only one tab
-}
-
-const pause = wait => new Promise(resolve => setTimeout(resolve, wait));
-
 // nextState bears a few failures in a row, which a browser has when its network changes.
 async function nextState() {
   for (let tried = 1; ; tried++) {
@@ -532,8 +537,7 @@ function showState() {
 
 async function follow() {
   try {
-    await joinOtherTabs();
-    await signIn();
+    await signIn(() => !stopped);
     for (let shown; ; await pause(100)) {
       state = await nextState();
       showState();
@@ -591,6 +595,8 @@ for (const [form, act] of [["compose", send], ["annotate", addNote]]) $(form).on
 const dismiss = () => [...$("notices").children].forEach(notice => setText(notice, ""));
 $("notices").onclick = dismiss;
 addEventListener("keydown", event => event.key === "Escape" && !stopped && dismiss());
+for (const type of ["focusin", "scroll"]) addEventListener(type, uncoverFocus);
+addEventListener("popstate", () => open && !stopped && !history.state?.reading && choose(null));
 setInterval(markSeen, glance);
 addEventListener("beforeunload", event => {
   if ([...drafts.values()].some(draft => draft.text || draft.note || draft.files.length)) event.preventDefault(); // a draft is kept nowhere

@@ -36,13 +36,23 @@ function withStorage(use) {
 
 let token;
 
-// signIn buys the token with the link's ticket, or takes the one from before a reload.
-export async function signIn() {
+export const pause = wait => new Promise(resolve => setTimeout(resolve, wait));
+
+// Only this program's own pages can hear each other.
+const tabs = new BroadcastChannel("tabs");
+
+// signIn buys the token with the link's ticket, takes the one from before a reload, or asks the open tabs for theirs.
+// It answers other tabs while isLive says that the port is still the program's.
+export async function signIn(isLive) {
   const ticket = location.hash.slice(1);
   token ??= withStorage(storage => storage.getItem("token"));
-  if (!ticket) return;
-  history.replaceState(null, "", "/");
-  ({token} = await ask("POST", "token", undefined, {header: ["Ticket", ticket]}).catch(() => ({token})));
+  tabs.onmessage = ({data}) => data ? token ??= data : token && isLive() && tabs.postMessage(token);
+  if (ticket) {
+    history.replaceState(null, "", "/");
+    ({token} = await ask("POST", "token", undefined, {header: ["Ticket", ticket]}).catch(() => ({token})));
+  }
+  if (!token) tabs.postMessage("");
+  for (let i = 0; i < 20 && !token; i++) await pause(100);
   if (token) withStorage(storage => storage.setItem("token", token));
 }
 

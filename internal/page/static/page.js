@@ -1,4 +1,4 @@
-import {$, ask, button, count, element, forgetToken, plainName, setText, showSize, signIn} from "/shared.js";
+import {$, ask, button, count, element, forgetToken, plainName, sentence, setText, showSize, signIn} from "/shared.js";
 
 // Words
 
@@ -20,6 +20,7 @@ const statuses = {
   lost: "Lost. The newsroom no longer has all of this, so please send it again.",
   unchecked: "This cannot be checked. Ask the newsroom whether it has all of this, or send it again.",
 };
+const statusOf = ({status}) => status === "queued" && state.blocked ? "Not saved, since the newsroom has blocked this conversation." : statuses[status];
 const failures = {
   sending: "Sending has not worked yet. Lanternpost will try again.",
   receiving: "Replies cannot be fetched just now. Lanternpost will try again.",
@@ -27,6 +28,7 @@ const failures = {
 };
 const refusals = {
   wrong_passphrase: "That is not the passphrase. Check capital letters and spaces, and try again.",
+  other_inbox: "The conversation in this folder is with another newsroom. Give that newsroom’s invitation, or write to this one with a codename. If it is the same newsroom at a new address, stop Lanternpost, and use its command “send --moved”.",
   too_large: "This message is too long. Put it in a file, and add that instead.",
 };
 
@@ -64,7 +66,7 @@ async function follow() {
   if (following) return;
   following = true;
   try {
-    await signIn();
+    await signIn(() => !["stopped", "refused", "forgotten"].includes(state.phase));
     askAboutAttempt();
     while (state.phase !== "forgotten") show(await call("GET", "state?after=" + state.version));
   } catch (error) {
@@ -102,7 +104,8 @@ function show(next) {
   setText($("went-back"), state.went_back ?? "");
   setText($("news"), state.reporter_news ?? "");
   $("overdue").hidden = !state.overdue;
-  if (String(state.reporters) !== String(before.reporters)) for (const {entry} of shown.values()) if (entry.letter) showEntry(entry);
+  if (String(state.reporters) !== String(before.reporters) || state.blocked !== before.blocked) for (const {entry} of shown.values()) if (entry.letter) showEntry(entry);
+  if (state.blocked !== before.blocked) $("spoken").textContent = "";
   state.entries.forEach(showEntry);
   $("unsaved").hidden = ![...shown.values()].some(({entry}) => entry.status === "queued");
   showProgress();
@@ -112,8 +115,8 @@ function show(next) {
     $("loss").scrollIntoView({block: "nearest"});
   }
   const {waiting, ...failed} = state.problems;
-  setText($("waiting"), state.awaits ? `${waits[state.awaits]} Lanternpost keeps trying.${waiting ? `\nDetails: ${waiting}.` : ""}` : "");
-  setText($("problems"), Object.keys(failed).sort().map(work => `${failures[work]}\nDetails: ${failed[work]}.`).join("\n"));
+  setText($("waiting"), state.awaits && !state.blocked ? `${waits[state.awaits]} Lanternpost keeps trying.${waiting ? `\nDetails: ${waiting}.` : ""}` : "");
+  setText($("problems"), state.blocked ? sentence(state.blocked) : Object.keys(failed).sort().map(work => `${failures[work]}\nDetails: ${failed[work]}.`).join("\n"));
   acknowledgeReplies();
 }
 
@@ -136,6 +139,7 @@ function enterPhase() {
   $("left").textContent = $("left").hidden ? "" : `The folder ${state.folder}, which holds files that Lanternpost does not know`;
   $("keep").textContent = state.phase === "forgetting" ? "Close" : state.codename ? "Stay" : "Keep it";
   for (const id of ["invite", "begin", "unlock"]) $(id).reset();
+  complain($("resume"), "");
   for (const id of ["thread", "spoken", "lost", "waiting", "problems", "news", "had", "went-back"]) $(id).replaceChildren();
   shown.clear();
   wanted.clear();
@@ -194,7 +198,7 @@ function showEntry(entry) {
   node.replaceChildren(...(entry.letter ? letterParts(entry) : replyParts(entry)).filter(Boolean));
   if (focused) (node.querySelector("button") ?? $("text")).focus({preventScroll: true});
   shown.set(id, {entry, node, unseen: [0, 1]});
-  if (entry.status !== before?.entry.status && entry.status !== "seen") $("spoken").textContent = statuses[entry.status] ?? "A reply has arrived.";
+  if (entry.status !== before?.entry.status && entry.status !== "seen") $("spoken").textContent = statusOf(entry) ?? "A reply has arrived.";
   for (const [id, {entry, node}] of shown) {
     if (shown.size <= mostShown) break;
     if (entry.status !== "queued" && entry.status !== "new" && shown.delete(id)) node.remove();
@@ -206,7 +210,9 @@ const fileRow = ({name, size}, ...more) => element("li", "", element("bdi", "", 
 const meter = () => element("label", "meter soft", element("span", ""), element("progress", ""));
 
 function letterParts(letter) {
-  const queued = letter.status === "queued", numbered = (thing, number) => number && element("span", "soft", `${thing} ${number}`);
+  // Numbers serve only to name a loss, and may skip. A codename keeps none, and is told counts when it returns.
+  const needsNumbers = !state.codename || ["lost", "unchecked"].includes(letter.status);
+  const queued = letter.status === "queued", numbered = (thing, number) => needsNumbers && number && element("span", "soft", `${thing} ${number}`);
   const forAll = !letter.readers || String(letter.readers) === String(state.reporters);
   const readers = !letter.warning && (letter.for ?? (forAll ? state.reporters.length > 1 && "all the reporters" : list(letter.readers)));
   return [
@@ -214,7 +220,7 @@ function letterParts(letter) {
     words(letter.text),
     letter.files && element("ul", "files", ...letter.files.map(file => fileRow(file, numbered("file", file.number)))),
     queued && meter(),
-    element("p", "status", statuses[letter.status]),
+    element("p", "status", statusOf(letter)),
     letter.warning && element("p", "note warning", letter.warning),
     queued && button("Stop sending", () => tell("DELETE", "letters/" + letter.letter), "quiet"),
     !queued && (letter.status !== "saved" || letter.warning) && button("Write it again", () => rewrite(letter)),
@@ -496,6 +502,7 @@ onSubmit($("recite"), () => {
   showChecking();
   return call("POST", "codename/" + reciting, {words: wellFormed($("words").value)}).finally(() => setText($("checking"), ""));
 });
+onSubmit($("reinvite"), () => call("DELETE", "invitation"));
 $("browse").onclick = () => $("invitation-file").click();
 $("invitation-file").onchange = () => $("invite").requestSubmit();
 
