@@ -28,6 +28,9 @@ const (
 // NotesStream is the stream whose replies are reporters' sealed notes to each other. No source has a key with this ID, so none can fetch them.
 var NotesStream = store.NotesStream
 
+// ClaimKey starts the key of a note by which a reporter begins a deletion. A full inbox still has some room for those.
+const ClaimKey = store.ClaimKey
+
 // Digest sums up some streams. It changes whenever one of them does.
 type Digest struct {
 	Streams int    `json:"streams"`

@@ -1,9 +1,6 @@
 package desk
 
 import (
-	"net/http"
-	"strings"
-	"sync/atomic"
 	"testing"
 
 	"lanternpost/internal/reporter"
@@ -57,33 +54,6 @@ func TestADeletionPassesNoTakeFromAPrivateTip(t *testing.T) {
 	testkit.Must(0, a.Assign(n.ctx, s.id, 0, "alice"))
 	expectOwner(t, "alice", b)
 	expectError(t, a.delete(s), nil)
-}
-
-func TestADeletionThatBeginsOnAFullInboxPassesNoTake(t *testing.T) {
-	t.Parallel()
-	n := newNewsroom(t)
-	a, b := n.seat(alice, true), n.seat(bob, false)
-	for _, staysFull := range []bool{false, true} { // for the deletion
-		s := n.newSource().send("", "one").send("", "two").send("", "three")
-		var hasRoom, hasBegun atomic.Bool
-		n.inject(func(w http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/replies") && !hasRoom.Load() {
-				http.Error(w, `{"code":"full"}`, http.StatusInsufficientStorage)
-				return true
-			} else if r.Method != http.MethodDelete || !strings.Contains(r.URL.Path, "/messages/") || hasBegun.Swap(true) {
-				return false
-			}
-			n.handler.ServeHTTP(w, r) // whose answer waits for the Take
-			hasRoom.Store(true)
-			expectError(t, b.Assign(n.ctx, s.id, 0, "bob"), nil)
-			hasRoom.Store(!staysFull)
-			return true
-		})
-		expectError(t, a.delete(s), reporter.ErrChanged)
-		s.expectTips(2)
-		hasRoom.Store(false)
-		expectError(t, a.delete(s), nil) // now that she has seen the Take
-	}
 }
 
 func TestATakeThatIsRefusedIsNotInForce(t *testing.T) {

@@ -42,6 +42,7 @@ type newsroom struct {
 	ctx        context.Context
 	inbox      *inbox.Inbox
 	dir, place string
+	capacity   inbox.Size
 	api        string
 	handler    http.Handler
 	fault      atomic.Pointer[fault]
@@ -76,7 +77,7 @@ func newNewsroom(t testing.TB) *newsroom {
 }
 
 func (n *newsroom) startInbox() {
-	n.inbox = testkit.Must(inbox.Open(n.ctx, inbox.Config{Dir: n.dir}))
+	n.inbox = testkit.Must(inbox.Open(n.ctx, inbox.Config{Dir: n.dir, Capacity: n.capacity}))
 	testkit.Must(0, inboxtest.GoOn(n.ctx, n.inbox))
 	testkit.StartServing(testkit.Must(net.Listen("tcp", n.place)), n.inbox.Serve)
 	n.handler = n.inbox.Handler("")

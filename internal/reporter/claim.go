@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"lanternpost/inbox"
-	"lanternpost/internal/seal"
 )
 
 // The notes and a source's tips are in different shards, so the inbox cannot make a deletion depend on a note.
@@ -30,6 +30,7 @@ const (
 
 var (
 	errTipsGone = fmt.Errorf("some of this source's tips have just been deleted, so look again%.0w", ErrOvertaken)
+	errNoRoom   = errors.New("the inbox has no room even to tell your colleagues of a deletion, so delete some tips with `lanternpost reporter delete --message`, or ask its operator")
 	errStopped  = fmt.Errorf("a colleague may have taken this source since its deletion began, so the rest of it stays%.0w", ErrChanged)
 )
 
@@ -39,34 +40,26 @@ type Claim struct {
 	streams []inbox.StreamID
 
 	mu    sync.Mutex
-	made  time.Time // zero for as long as the notes have no room for it
+	made  time.Time // by the wall clock, which runs on while a laptop sleeps
 	notes []Note
 }
 
-// Claim begins a deletion, all of whose calls go through Step. Call Release in the end.
+// Claim begins a deletion, all of whose calls go through Step. Unless it fails, call Release in the end.
 func (d *Desk) Claim(ctx context.Context, streams ...inbox.StreamID) (*Claim, error) {
 	c := &Claim{desk: d, streams: streams}
-	return c, c.keep(ctx)
-}
-
-// IsMade reports whether colleagues can see the claim. Until they can, a step should be one call.
-func (c *Claim) IsMade() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.made.IsZero()
+	if _, err := c.keep(ctx); err != nil {
+		return nil, err
+	} else if err := d.readChangedNotes(ctx); err != nil {
+		c.Release(ctx)
+		return nil, err
+	}
+	return c, nil
 }
 
 // Step deletes a part of a source, unless a note about it has come since the Thread was made. It then fails with ErrChanged.
-// Any step may make room for a Take. So until the claim is made, steps take turns, and each tries again and looks at the notes.
-func (c *Claim) Step(ctx context.Context, t *Thread, step func() error) error {
-	c.mu.Lock()
-	err := c.keep(ctx)
-	isMade := !c.made.IsZero()
-	if isMade {
-		c.mu.Unlock()
-	} else {
-		defer c.mu.Unlock()
-	}
+// The step's context has the claim's end for its deadline, so the inbox refuses the calls that a suspended program makes too late.
+func (c *Claim) Step(ctx context.Context, t *Thread, step func(context.Context) error) error {
+	end, err := c.keep(ctx)
 	if err == nil && !t.claimed {
 		err = t.checkNotes(ctx)
 	}
@@ -75,31 +68,39 @@ func (c *Claim) Step(ctx context.Context, t *Thread, step func() error) error {
 	} else if err != nil {
 		return err
 	}
-	t.claimed, t.begun = isMade, true
-	return step()
+	t.claimed, t.begun = true, true
+	claimed, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	if err = step(claimed); err != nil && time.Now().After(end) {
+		return errStopped
+	}
+	return err
 }
 
-// keep makes or renews the claim if that is due, and has room. It fails with ErrChanged if the claim may have run out.
-func (c *Claim) keep(ctx context.Context) error {
-	now := time.Now().Round(0) // by the wall clock, which runs on while a laptop sleeps
-	if age := now.Sub(c.made).Abs(); age < claimRenewal {
-		return nil
-	} else if c.notes != nil && age > claimLife-claimRenewal {
-		return ErrChanged
-	} else if err := c.post(ctx, now); errors.Is(err, inbox.ErrFull) || errors.Is(err, inbox.ErrQuota) { // only deleting makes room
-		return nil
-	} else if err != nil {
-		return err
+// keep makes or renews the claim if that is due, and returns until when it surely holds. It fails with ErrChanged if it may have run out.
+func (c *Claim) keep(ctx context.Context) (end time.Time, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now().Round(0)
+	if age := now.Sub(c.made).Abs(); c.notes != nil && age > claimLife-claimRenewal {
+		return end, ErrChanged
+	} else if age >= claimRenewal {
+		if err := c.post(ctx, now); errors.Is(err, inbox.ErrFull) || errors.Is(err, inbox.ErrQuota) {
+			return end, fmt.Errorf("%w%.0w", errNoRoom, err)
+		} else if err != nil {
+			return end, err
+		}
+		c.made = now
 	}
-	c.made = now
-	return nil
+	return c.made.Add(claimLife - claimRenewal), nil
 }
 
 // post needs neither a checked invitation nor a word on an overdue masthead, since any token can see which streams go.
+// It is needed even if the reporter knows of no colleague.
 func (c *Claim) post(ctx context.Context, now time.Time) error {
 	d := c.desk
 	colleagues, err := d.present(ctx)
-	if colleagues = without(colleagues, seal.Cards{d.key.Card()}); len(colleagues) == 0 || err != nil {
+	if err != nil {
 		return err
 	} else if err := d.checkMayDelete(ctx); err != nil {
 		return err
@@ -131,7 +132,11 @@ func (t *Thread) checkNotes(ctx context.Context) error {
 	}
 	if err := t.desk.readNewNotes(ctx); err != nil {
 		return err
-	} else if slices.ContainsFunc(t.desk.Thread(t.stream).notes, isNews) {
+	}
+	now := t.desk.Thread(t.stream)
+	if slices.ContainsFunc(now.notes, isNews) || slices.ContainsFunc(now.unopened, func(note Note) bool {
+		return t.isHiddenTurn(note) && !slices.ContainsFunc(t.unopened, func(known Note) bool { return isSameNote(known, note) })
+	}) {
 		return ErrChanged
 	}
 	return nil
@@ -148,12 +153,16 @@ func (d *Desk) checkMayDelete(ctx context.Context) error {
 	return nil
 }
 
-// checkUnclaimed fails while a colleague is deleting the source.
+// checkUnclaimed fails while a colleague is deleting the source, or may be.
 func (t *Thread) checkUnclaimed() error {
+	isLive := func(claim Note) bool { return time.Since(claim.Written).Abs() < claimLife }
 	for _, note := range t.standing().notes {
-		if note.counts && note.Deleting != nil && note.Signer != t.desk.me && time.Since(note.Written).Abs() < claimLife {
-			return fmt.Errorf("%s has begun to delete this source, so look again%.0w", note.by, ErrOvertaken)
+		if note.Deleting != nil && note.Signer != t.desk.me && isLive(note.Note) {
+			return fmt.Errorf("%s has begun to delete this source, so look again%.0w", cmp.Or(note.by, "a colleague"), ErrOvertaken)
 		}
+	}
+	if slices.ContainsFunc(t.unopened, isLive) {
+		return fmt.Errorf("a colleague who has yet to check the invitation with your key is deleting some sources, so look again in a few minutes%.0w", ErrOvertaken)
 	}
 	return nil
 }

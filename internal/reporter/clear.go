@@ -77,12 +77,11 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, also
 	if mark == "" {
 		return ErrChanged
 	}
-	claimed := c.IsMade()
 	t, history, err := c.desk.Within(Shown{Mark: mark}).look(ctx, id)
 	if err != nil {
 		return err
 	}
-	t.claimed = claimed
+	t.claimed = true
 	others := 0
 	for _, e := range history.Entries {
 		if e.Kind == KindTip && !e.isOwn {
@@ -92,7 +91,7 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, also
 	if doubt := t.Doubt(others); doubt != nil {
 		return doubt
 	}
-	if err := c.Step(ctx, t, func() error {
+	if err := c.Step(ctx, t, func(ctx context.Context) error {
 		if also.Ban {
 			if err := t.ban(ctx, true); err != nil {
 				return err
@@ -112,7 +111,7 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, also
 	for _, e := range history.Entries {
 		if e.Kind == KindTip && e.isOwn {
 			own++
-			if err := c.Step(ctx, t, func() error { return t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref) }); errors.Is(err, inbox.ErrForbidden) {
+			if err := c.Step(ctx, t, func(ctx context.Context) error { return t.remote.Proving(t.proof, t.proofs[e.Ref]).Delete(ctx, e.Ref) }); errors.Is(err, inbox.ErrForbidden) {
 				refusal = err
 			} else if err != nil && !errors.Is(err, inbox.ErrNotFound) {
 				return err
@@ -150,7 +149,9 @@ func (t *Thread) Waiting(ctx context.Context) ([]inbox.Reply, error) {
 // Withdraw returns those of some replies that the inbox refuses to give up. Call it before the tips go, since a colleague's reply takes their proofs.
 func (c *Claim) Withdraw(ctx context.Context, t *Thread, replies []inbox.Reply) (refused []inbox.Reply, _ error) {
 	for _, reply := range replies {
-		err := c.Step(ctx, t, func() error { return t.provingTips(t.replyProof(reply)).Withdraw(ctx, t.stream, reply.Ref) })
+		err := c.Step(ctx, t, func(ctx context.Context) error {
+			return t.provingTips(t.replyProof(reply)).Withdraw(ctx, t.stream, reply.Ref)
+		})
 		if errors.Is(err, inbox.ErrForbidden) || errors.Is(err, inbox.ErrShared) {
 			refused = append(refused, reply)
 		} else if err != nil && !errors.Is(err, inbox.ErrNotFound) {

@@ -40,6 +40,7 @@ type knowledge struct {
 
 	refreshing     sync.Mutex                 // one at a time
 	failing        map[inbox.StreamID]failure // by a refresh
+	retaken        map[inbox.StreamID]bool    // by a refresh
 	sharedMasthead time.Time                  // by a refresh
 	acceptedDue    atomic.Int64               // of the overdue masthead under which the reporter has agreed to write
 	mayDelete      atomic.Bool                // its token is known to
@@ -66,7 +67,7 @@ func NewDesk(remote *inbox.Remote, key *seal.Key, colleagues ...seal.Card) *Desk
 	}
 	return &Desk{knowledge: &knowledge{
 		Remote: remote, Colleagues: colleagues, LookTime: lookTime, key: key, me: key.Card().ID(),
-		failing: map[inbox.StreamID]failure{}, index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
+		failing: map[inbox.StreamID]failure{}, retaken: map[inbox.StreamID]bool{}, index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
 	}}
 }
 

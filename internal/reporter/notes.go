@@ -45,9 +45,10 @@ type Said struct {
 	Tag    string            `json:"tag,omitzero"` // under which it is posted
 }
 
-// Note is one reply of inbox.NotesStream. It has only its Ref if this reporter cannot open it.
+// Note is one reply of inbox.NotesStream. If this reporter cannot open it, it has only its Ref and Subject, and a claim the time at which it was first seen.
 type Note struct {
-	Ref inbox.Ref
+	Ref     inbox.Ref
+	Subject seal.Subject
 	Said
 	Signer   seal.CardID // empty for a key that has never been a colleague's
 	To       []seal.CardID
@@ -63,7 +64,7 @@ type board struct {
 	about map[inbox.StreamID][]Note
 	keys  seal.FileKeys
 
-	hasUnopened bool // some note is for others, and may be about any source
+	unopened []Note // those for others
 }
 
 func newBoard(notes []Note) *board {
@@ -72,7 +73,9 @@ func newBoard(notes []Note) *board {
 		maps.Copy(b.keys, note.Keys)
 	}
 	for _, note := range notes {
-		b.hasUnopened = b.hasUnopened || note.Envelope == ""
+		if note.Envelope == "" {
+			b.unopened = append(b.unopened, note)
+		}
 		for _, id := range note.Deleting[:min(len(note.Deleting), MostClaimed)] {
 			b.about[id] = append(b.about[id], note)
 		}
@@ -94,15 +97,37 @@ func (d *Desk) hasNewNotes(ctx context.Context) (bool, error) {
 		}
 	}
 	d.mu.Unlock()
-	later, err := repliesAfter(ctx, d.Remote, inbox.NotesStream, read)
+	later, err := d.othersNotesAfter(ctx, read)
+	return len(later) > 0 || read == 0 && len(notes) > 0, err
+}
+
+// othersNotesAfter leaves out the reporter's own claims, or else deleting many sources would fetch all notes for each.
+func (d *Desk) othersNotesAfter(ctx context.Context, number uint64) ([]inbox.Reply, error) {
+	later, err := repliesAfter(ctx, d.Remote, inbox.NotesStream, number)
 	if errors.Is(err, inbox.ErrNotFound) || isDamage(err) {
 		err = nil
 	}
-	isNews := func(reply inbox.Reply) bool { // or else deleting many sources would fetch all notes for each
-		note := d.openNote(reply, nil)
-		return note.Deleting == nil || note.Signer != d.me
+	return slices.DeleteFunc(later, func(reply inbox.Reply) bool { return d.isOwnClaim(d.openNote(reply, nil)) }), err
+}
+
+func (d *Desk) isOwnClaim(note Note) bool { return note.Deleting != nil && note.Signer == d.me }
+
+// readChangedNotes is readNewNotes that also notices if the inbox has gone back, and has given the notes' numbers anew.
+func (d *Desk) readChangedNotes(ctx context.Context) error {
+	d.mu.Lock()
+	notes := d.index.Notes
+	d.mu.Unlock()
+	var last inbox.Ref
+	for _, note := range notes {
+		if !d.isOwnClaim(note) {
+			last = note.Ref
+		}
 	}
-	return slices.ContainsFunc(later, isNews) || read == 0 && len(notes) > 0, err
+	later, err := d.othersNotesAfter(ctx, max(last.Number, 1)-1)
+	if err != nil || len(later) == 0 && last.Number == 0 || len(later) == 1 && later[0].Ref == last {
+		return err
+	}
+	return d.ReadNotes(ctx)
 }
 
 func (d *Desk) readNewNotes(ctx context.Context) error {
@@ -155,7 +180,7 @@ func (d *Desk) ReadNotes(ctx context.Context) error {
 		keys := after.keys
 		for i, reply := range replies {
 			var tried bool
-			if notes[i], tried = known[reply.Ref]; !tried || notes[i].Envelope == "" && after != before {
+			if notes[i], tried = known[reply.Ref]; !tried || notes[i].Envelope == "" && after != before && notes[i].Written.IsZero() { // no key of a claim is needed
 				notes[i] = d.openNote(reply, keys)
 				known[reply.Ref] = notes[i]
 			}
@@ -179,14 +204,18 @@ func (d *Desk) ReadNotes(ctx context.Context) error {
 }
 
 func (d *Desk) openNote(reply inbox.Reply, handed seal.FileKeys) Note {
+	unopened := Note{Ref: reply.Ref, Subject: seal.SubjectOf(reply.Body)}
+	if unopened.Subject.Is(claimSubject) {
+		unopened.Written = time.Now().UTC().Truncate(time.Second)
+	}
 	opened, err := d.key.With(handed).OpenNote(bytes.NewReader(reply.Body), inbox.NotesStream)
 	if err != nil {
-		return Note{Ref: reply.Ref}
+		return unopened
 	}
 	known := d.everyone()
-	note := Note{Ref: reply.Ref, Signer: known.Writer(opened), To: known.Readers(opened), Proof: opened.Proof}
+	note := Note{Ref: reply.Ref, Subject: unopened.Subject, Signer: known.Writer(opened), To: known.Readers(opened), Proof: opened.Proof}
 	if text, err := io.ReadAll(opened); err != nil || json.Unmarshal(text, &note.Said) != nil {
-		return Note{Ref: reply.Ref}
+		return unopened
 	}
 	note.Envelope, note.FileKey = opened.FileKey()
 	return note
@@ -208,10 +237,13 @@ func (t *Thread) post(ctx context.Context, key string, said Said, readers seal.C
 func (t *Thread) postFor(ctx context.Context, key string, said Said, readers seal.Cards) (Note, error) {
 	text, err := json.Marshal(said)
 	var envelope bytes.Buffer
-	if err := errors.Join(err, t.key.SealNote(&envelope, inbox.NotesStream, readers, bytes.NewReader(text))); err != nil {
+	if err := errors.Join(err, t.key.SealNote(&envelope, inbox.NotesStream, readers, bytes.NewReader(text), said.subject())); err != nil {
 		return Note{}, err
 	}
 	tag := t.key.Tag("note " + said.About.String() + key + " " + said.Text)
+	if said.Deleting != nil {
+		tag = inbox.ClaimKey + tag
+	}
 	ref, err := t.remote.Post(ctx, inbox.Outgoing{Stream: inbox.NotesStream, Key: tag, Body: envelope.Bytes()})
 	if err != nil {
 		return Note{}, err

@@ -42,6 +42,9 @@ func (d *Desk) Look(ctx context.Context) (Backlog, error) {
 	if err == nil {
 		err = p.readLarge(ctx)
 	}
+	if err == nil {
+		d.retake(ctx)
+	}
 	d.mu.Lock()
 	d.hasLooked = d.hasLooked || err == nil
 	d.mu.Unlock()

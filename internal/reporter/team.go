@@ -167,7 +167,8 @@ func (t *Thread) checkTurn(ctx context.Context, owner string, overtaken error) e
 	if err := t.desk.ReadNotes(ctx); err != nil {
 		return err
 	}
-	t.notes, t.weighed = t.desk.Thread(t.stream).notes, nil
+	now := t.desk.Thread(t.stream)
+	t.notes, t.unopened, t.weighed = now.notes, now.unopened, nil
 	if _, present := t.Turn(); present != owner {
 		return overtaken
 	} else if err := t.checkUnclaimed(); err != nil {

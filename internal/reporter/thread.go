@@ -31,7 +31,7 @@ type Thread struct {
 
 	known         seal.Cards // the colleagues, present and former
 	notes         []Note
-	hasUnopened   bool              // as the board has
+	unopened      []Note            // as the board has
 	keys          seal.FileKeys     // of all that was opened
 	tips          readership        // of those that were opened, as their source sealed them
 	formerWriters map[string]string // by envelope, of the opened replies whose key is no colleague's
@@ -42,7 +42,7 @@ type Thread struct {
 	proof   string               // the stream's, likewise
 	proofs  map[inbox.Ref]string // of the tips that were opened
 	spared  bool                 // a deletion has left replies, since the stream holds other tips
-	claimed bool                 // its notes were last checked under a claim
+	claimed bool                 // its notes were checked under a claim
 	begun   bool                 // a step of its deletion has been taken
 	repeats repeats
 	gist    gist
@@ -60,7 +60,7 @@ func NewThread(remote *inbox.Remote, key *seal.Key, stream inbox.StreamID) *Thre
 func (d *Desk) newThread(stream inbox.StreamID, notes *board) *Thread {
 	return &Thread{
 		remote: d.Remote, key: d.key.With(notes.keys), stream: stream, desk: d,
-		known: d.everyone(), notes: notes.about[stream], hasUnopened: notes.hasUnopened, keys: seal.FileKeys{}, tips: readership{}, formerWriters: map[string]string{},
+		known: d.everyone(), notes: notes.about[stream], unopened: notes.unopened, keys: seal.FileKeys{}, tips: readership{}, formerWriters: map[string]string{},
 		proofs: map[inbox.Ref]string{}, repeats: repeats{map[string]inbox.Ref{}, map[string]inbox.Ref{}}, source: d.index.Sources[stream],
 	}
 }

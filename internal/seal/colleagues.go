@@ -108,9 +108,9 @@ func (k *Key) OpenAnyReply(from io.Reader, stream message.StreamID) (*Opened, er
 	return open(from, reply, k.identity, k.handed, stream, false)
 }
 
-// SealNote writes what only this reporter and some colleagues can open.
-func (k *Key) SealNote(to io.Writer, stream message.StreamID, colleagues Cards, content io.Reader) error {
-	return write(to, note, k.signer(), head{Stream: stream, To: k.andColleagues(colleagues), Proof: rand.Text()}, content)
+// SealNote writes what only this reporter and some colleagues can open. It takes any Subject last.
+func (k *Key) SealNote(to io.Writer, stream message.StreamID, colleagues Cards, content io.Reader, subject ...age.Recipient) error {
+	return write(to, note, k.signer(), head{Stream: stream, To: k.andColleagues(colleagues), Proof: rand.Text()}, content, subject...)
 }
 
 // OpenNote opens a note, whoever has signed it. [Cards.Writer] says who.

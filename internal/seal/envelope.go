@@ -81,7 +81,7 @@ type head struct {
 	Written int64            `json:"written,omitzero"` // only a reply's, since a tip's would date its source
 }
 
-func write(to io.Writer, d direction, signer *keys.Identity, h head, content io.Reader) error {
+func write(to io.Writer, d direction, signer *keys.Identity, h head, content io.Reader, stanzas ...age.Recipient) error {
 	var recipients []age.Recipient
 	h.To = slices.Clone(h.To)
 	for i, text := range h.To {
@@ -94,7 +94,7 @@ func write(to io.Writer, d direction, signer *keys.Identity, h head, content io.
 	h.From = signer.ID()
 	text, _ := json.Marshal(h) // all of it encodes
 	start := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(text))), text, signer.Sign(d.ofHead(), text))
-	sealed, err := age.Encrypt(to, append(recipients, digestOf(h.Proof))...)
+	sealed, err := age.Encrypt(to, slices.Concat(recipients, []age.Recipient{digestOf(h.Proof)}, stanzas)...)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,11 @@ func (h *header) Unwrap(stanzas []*age.Stanza) ([]byte, error) {
 	return nil, age.ErrIncorrectIdentity
 }
 
+func headerOf(start []byte) (stanzas header) {
+	_, _ = age.Decrypt(bytes.NewReader(start), &stanzas) // which always fails
+	return stanzas
+}
+
 // StreamProof shows that its holder has opened a tip of the stream.
 func (o *Opened) StreamProof() string { return o.From.String() }
 
@@ -61,20 +66,19 @@ func ProvesStream(proofs []string, stream message.StreamID) bool {
 // ProvesEnvelope reports whether one of some proofs is that of the envelope with the given start.
 // One whose header is longer than any honest writer's takes its stream's.
 func ProvesEnvelope(proofs []string, stream message.StreamID, start []byte) bool {
-	var stanzas header
-	_, _ = age.Decrypt(bytes.NewReader(start), &stanzas) // which always fails
+	stanzas := headerOf(start)
 	if len(stanzas) == 0 {
 		return IsSealed(start) && len(start) >= message.ChunkSize && ProvesStream(proofs, stream)
 	}
-	digest := stanzas.digest()
+	digest := stanzas.body(proofStanza)
 	return slices.ContainsFunc(proofs, func(proof string) bool {
 		return bytes.Equal(new(digestOf(proof))[:], digest) || isHeaderKey(proof, start)
 	})
 }
 
-// digest returns the body of the proof's stanza, which an earlier release's envelope lacks.
-func (h header) digest() []byte {
-	if i := slices.IndexFunc(h, func(s *age.Stanza) bool { return s.Type == proofStanza }); i >= 0 {
+// body returns that of one of our stanzas, which an earlier release's envelope may lack.
+func (h header) body(kind string) []byte {
+	if i := slices.IndexFunc(h, func(s *age.Stanza) bool { return s.Type == kind }); i >= 0 {
 		return h[i].Body
 	}
 	return nil
@@ -83,7 +87,7 @@ func (h header) digest() []byte {
 // fittingProof returns the proof that a writer has named, if an inbox would take it. Otherwise it returns the key
 // of age's own check of the header, which only a reader can derive and which does not open the content.
 func (o *opener) fittingProof(named string) string {
-	if proofForm.MatchString(named) && bytes.Equal(new(digestOf(named))[:], o.header.digest()) { // it goes into a request's header
+	if proofForm.MatchString(named) && bytes.Equal(new(digestOf(named))[:], o.header.body(proofStanza)) { // it goes into a request's header
 		return named
 	}
 	key, _ := hkdf.Key(sha256.New, o.fileKey, nil, "header", sha256.Size) // which fails only for other lengths

@@ -72,7 +72,7 @@ func (t *txn) addDraft(s *stream, d Draft, ahead error) (Ref, error) {
 		return Ref{}, ahead
 	}
 	record := replyRecord{content: content{Size: int64(len(d.Body))}, Tail: d.Body}
-	if refusal := t.makeRoom(s, need{account: &s.Received, size: record.cost()}); refusal != 0 {
+	if refusal := t.makeRoomForText(s, d, record.cost()); refusal != 0 {
 		return Ref{}, refusal
 	}
 	t.charge(s, &s.Received, record.cost())

@@ -93,22 +93,17 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 	}
 	defer claim.Release(ctx)
 	// This comes first, since a repeat needs the tips' proofs.
-	if err := claim.Step(ctx, t.Thread, func() error { return t.DeleteAllButMessages(ctx) }); err != nil {
+	if err := claim.Step(ctx, t.Thread, func(ctx context.Context) error { return t.DeleteAllButMessages(ctx) }); err != nil {
 		return err
 	} else if asked.Withdraw {
 		if waiting, err = claim.Withdraw(ctx, t.Thread, waiting); err != nil {
 			return err
 		}
 	}
-	for len(tips) > 0 {
-		some := tips[:1]
-		if claim.IsMade() {
-			some = tips[:min(len(tips), tipsPerClaimCheck)]
-		}
-		if err := claim.Step(ctx, t.Thread, func() error { return deleteAll(ctx, some) }); err != nil {
+	for some := range slices.Chunk(tips, tipsPerClaimCheck) {
+		if err := claim.Step(ctx, t.Thread, func(ctx context.Context) error { return deleteAll(ctx, some) }); err != nil {
 			return err
 		}
-		tips = tips[len(some):]
 	}
 	if asked.Withdraw && waiting != nil {
 		return cmp.Or(printDeleted(extent, 0), reporter.ErrRepliesStay)
