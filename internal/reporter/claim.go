@@ -30,7 +30,7 @@ const (
 
 var (
 	errTipsGone = fmt.Errorf("some of this source's tips have just been deleted, so look again%.0w", ErrOvertaken)
-	errNoRoom   = errors.New("the inbox has no room even to tell your colleagues of a deletion, so delete some tips with `lanternpost reporter delete --message`, or ask its operator")
+	errNoRoom   = errors.New("the inbox has no room even to tell your colleagues of a deletion, so ask its operator for some, or try `lanternpost reporter delete --message`, which tells nobody")
 	errStopped  = fmt.Errorf("a colleague may have taken this source since its deletion began, so the rest of it stays%.0w", ErrChanged)
 )
 

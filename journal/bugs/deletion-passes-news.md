@@ -34,7 +34,7 @@ The claim is withdrawn at the end. That of a program which has died counts for f
 **Cost.** A script must `read` or `save` before it deletes. Where there are colleagues, a deletion of up to 256 sources posts and withdraws one note, whose number stays in the notes' stream. Each source's look at the notes then takes one more call. A Take lists the source's tips once more, and so does a `save` of one file.
 A source with both shared tips and a colleague's private ones is often refused though nobody has it, and must then be taken first or deleted at a terminal. While the notes have no room, each tip takes up to four calls, one after another. A refused Take leaves two notes.
 
-**Limits.** A program of an earlier release neither makes nor heeds a claim, and nor does one whose clock is minutes off. The former also shows a retracted Take as standing. A Take whose retraction cannot be saved stands, and its error says so. [Some Takes can still be passed](deletion-passes-unseen-take.md).
+**Limits.** A program of an earlier release neither makes nor heeds a claim, and nor does one whose clock is minutes off. The former also shows a retracted Take as standing. A Take whose retraction cannot be saved stands, and its error says so. [A later fix](deletion-passes-unseen-take.md) closed the remaining cases, and replaced the rule for a full inbox.
 
 **Tests.** `TestADeletionThatDoesNotAskTakesNoUnreadTip`, `TestADeletionLeavesNoClaim`, `TestSourcesThatAreDeletedTogetherShareAClaim`, and `TestADeletionAndATakeNeverBothSucceed`, which runs each of the two before every call of the other.
-The table's cases have `TestADeletionPassesNoTakeOfANewColleague`, `TestANewColleagueSeesAClaim`, `TestADeletionPassesNoTakeFromAPrivateTip`, `TestAReportersDeletionThatDoesNotAskPassesNoHiddenTake`, `TestADeletionThatBeginsOnAFullInboxPassesNoTake` and `TestATakeThatIsRefusedIsNotInForce`.
+The table's cases have `TestADeletionPassesNoTakeOfANewColleague`, `TestANewColleagueSeesAClaim`, `TestADeletionPassesNoTakeFromAPrivateTip`, `TestAReportersDeletionThatDoesNotAskPassesNoHiddenTake`, `TestADeletionOnAFullInboxPassesNoTake` and `TestATakeThatIsRefusedIsNotInForce`.

@@ -1,17 +1,30 @@
-# A deletion can pass a Take of which it has no sign
+# A deletion passed a Take of which it had no sign
 
-Status: open
+Status: fixed
 
-**Found by** the model that mended [the other cases](deletion-passes-news.md), by reading. `TestKnownBugDeletionPassesAnUnseenTake` shows the first case below.
+**Found by** the model that mended [the other cases](deletion-passes-news.md), by reading. A model that tested those fixes suspected the last two rows, and the model that fixed them found the second.
 
-**How it shows.** A reporter deletes a source's tips, and is not told that a colleague has taken it.
+**How it showed.** A reporter deleted a source's tips, and was not told that a colleague had taken it.
 
-- The taker has yet to check the invitation that has added the deleter, so the Take is not sealed for the deleter.
-- The Take was made when the source had written only to its taker. Those tips have since been deleted one by one, or the deleter knows none of the other readers of the later ones.
-- The notes have no room for the deletion's claim, and a Take finds room between the deletion's look at the notes and its next call. That call takes one tip, or the source's received replies and uploads, and the deletion then stops.
+| Cause | Fix |
+| --- | --- |
+| The Take was not sealed for the deleter. Its taker had yet to check a new invitation, or had had only a private tip then. | Each note has a *subject* in its header. A turn's is a salted HMAC under the stream's proof, which every reader of any of its tips has. A deletion refuses if it recognises a turn that it cannot open. |
+| The claim was not sealed for the taker, or its signer was unknown there. A reporter who knew no colleague made none. | Every deletion makes one, and every claim counts. One that cannot be opened shows by its subject, and stops all Takes for five minutes from when it was first seen. |
+| A full inbox had no room for the claim, and a Take found room between the deletion's look and its next call. | Claims may pass the capacity and the quota by 512 KiB. Without a claim nothing is deleted. |
+| A deleter's machine slept past its claim's end in the middle of 128 tips. | Each call has the claim's end, by the wall clock, for [its deadline](closed-call-takes-effect.md). |
+| The inbox had gone back unnoticed, and the Take had the number of a note that the deleter knew. | A claim first checks that the last known note is still there. |
 
-**Cause.** A note that a reporter cannot open may be about any source. Refusing whenever there is one would stop nearly every deletion. A full inbox keeps no room for claims, and only deleting makes any.
+An earlier release's Take has no subject, so its owner's program takes the source again as it first lists. Until then, the earlier signs of a hidden Take still count.
 
-**What to do.** Have every reporter check each new invitation at once. Take a source again once it has written to more reporters.
+| Other option | Why not |
+| --- | --- |
+| Refuse whenever some note cannot be opened. | One private note would stop nearly every deletion for good. |
+| Seal a Take for the latest masthead's reporters. | It needs a masthead, and would show whom a private tip is for. |
+| One subject for each source, without a salt | A seized store would show which notes belong together. |
+| A Take that waits out any unclaimed deletion's call | Every Take would wait for seconds, since it cannot know that the inbox was just full. |
 
-**What would fix it.** A Take could be sealed for the latest masthead's reporters among a tip's readers, and the taker's page could post it again when a source gains readers. The inbox could keep room for claims.
+**Cost.** A reader of one of a source's tips learns that somebody has taken it, though not who. Once the operator has seen a source's proof, it can recognise that source's turns, which it could guess before. Anyone can recognise a claim.
+A deletion takes one more call, and a lone reporter's takes five more. A hidden Take that has since been let go still stops a deletion, until the deleter takes the source or is asked at a terminal. A source that was taken before the upgrade shows a second Take.
+With real programs and a disk that another program had filled, a deletion with its claim succeeded at the same free space as one of a single tip. An inbox that is both full and of an earlier release refuses the claim, so only `--message` deletes there.
+
+**Tests.** The nine in `internal/desk/deleting_hidden_test.go` fail without the fix. `TestOnlyReportersClaimsPassTheLimitsAndOnlySoFar` bounds the room.
