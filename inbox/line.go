@@ -19,6 +19,8 @@ const (
 	// makes the processes' shares even out. It may also have what the other shards leave of that, so slow commits stay full.
 	storeTime   = 250 * time.Millisecond
 	leastFlight = 1536 << 10
+	// A leader with CPU to spare is late because it waits for its replicas, however little a commit holds. So it is given more.
+	spareStoreTime = 3 * storeTime
 	// The shards share a further leastFlight for each sessionsAFlight, up to mostFlights, since so many may each have a message under way.
 	sessionsAFlight, mostFlights = 3000, 4
 	// roundTime is how long a line takes to give each session a portion.
@@ -29,9 +31,10 @@ const (
 
 // lineSet has a line for each shard.
 type lineSet struct {
-	parts   int64        // one for each shard
-	memory  int64        // for the portions of all that wait
-	spare   atomic.Int64 // the flight up to which a shard may have what the others leave
+	parts   int64         // one for each shard
+	memory  int64         // for the portions of all that wait
+	spare   atomic.Int64  // the flight up to which a shard may have what the others leave
+	roomy   atomic.Uint64 // a bit for each shard whose leader has CPU to spare
 	waiting atomic.Int64
 	flight  atomic.Int64
 	shards  [store.MaxShards]line
@@ -41,7 +44,7 @@ func newLines(shards int, memory int64) *lineSet {
 	all := &lineSet{parts: int64(shards), memory: memory}
 	all.spare.Store(leastFlight)
 	for i := range all.shards {
-		all.shards[i].lines = all
+		all.shards[i].lines, all.shards[i].shard = all, i
 		all.shards[i].portion.Store(math.MaxInt64)
 		all.shards[i].sharers.Store(1)
 	}
@@ -72,6 +75,7 @@ func (all *lineSet) crowded(leads uint64) (shards uint64) {
 // line gives sessions their turns at a shard.
 type line struct {
 	lines    *lineSet
+	shard    int
 	portion  atomic.Int64 // the most that a session reads ahead, or saves in a turn
 	sharers  atomic.Int64 // the processes that share one leastFlight, which is only this one if it leads the shard
 	sessions atomic.Int64
@@ -184,7 +188,11 @@ func (l *line) lateness() (late time.Duration) {
 func (l *line) least() int64 { return leastFlight / max(l.lines.parts, l.sharers.Load()) }
 
 func (l *line) hasRoom() bool {
-	return l.flight < l.least()+int64(l.round*storeTime.Seconds()/roundTime.Seconds()) ||
+	allowed := storeTime
+	if l.lines.roomy.Load()>>l.shard&1 == 1 {
+		allowed = spareStoreTime
+	}
+	return l.flight < l.least()+int64(l.round*allowed.Seconds()/roundTime.Seconds()) ||
 		l.flight < leastFlight/l.sharers.Load() && l.lines.flight.Load() < l.lines.spare.Load()
 }
 

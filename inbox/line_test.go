@@ -121,6 +121,42 @@ func TestAShardWhoseCommitsAreSlowGetsWhatTheOthersLeave(t *testing.T) {
 	}
 }
 
+func TestChatKeepsUpWithSlowCommitsWhileTheirLeaderHasCPUToSpare(t *testing.T) {
+	const delay, length, sessions, backlog = 3 * storeTime, 30 * time.Second, 1000, 2000
+	for _, roomy := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			shard, lines := &modelShard{rate: 1e9, delay: delay}, newLines(6, 1<<30)
+			lines.roomy.Store(roomy)
+			lines.shards[1].pass(leastFlight) // the other shards are as busy
+			ctx, leave := context.WithTimeout(t.Context(), length)
+			defer leave()
+			var all sync.WaitGroup
+			for range sessions {
+				all.Go(func() {
+					for ctx.Err() == nil {
+						shard.turn(ctx, &lines.shards[0], backlog, true)
+						time.Sleep(rand.N(delay))
+					}
+				})
+			}
+			time.Sleep(length - time.Second)
+			if late := lines.shards[0].lateness(); (late < 2*delay) != (roomy == 1) {
+				t.Errorf("with roomy %d, sessions wait for %v", roomy, late)
+			}
+			all.Wait()
+		})
+	}
+}
+
+func TestALineHearsWhetherAnotherLeaderHasCPUToSpare(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	r.eventually("the other's shard has room", func() bool {
+		r.onAnnounce(0, presence{name: "other", place: "other.test:1", room: 1, leads: 1 << 63, roomy: 1 << 63}.String())
+		return r.transit.lines.roomy.Load() == 1<<63
+	})
+}
+
 func TestSlowShardsShareMoreOnAMachineWithManyConnections(t *testing.T) {
 	for sessions, want := range map[int64]int{100: 1, 2 * sessionsAFlight: 2, 100 * sessionsAFlight: mostFlights} {
 		lines, served := newLines(64, 1<<30), 0

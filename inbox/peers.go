@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/threads"
 	"lanternpost/internal/message"
 )
 
@@ -43,6 +44,7 @@ type peers struct {
 	own         doors
 	listeners   atomic.Int32 // running calls of Serve
 	draining    atomic.Bool
+	hasSpareCPU atomic.Bool
 	echoedAt    []atomic.Pointer[time.Time] // when its own announcement last came back from each database
 	edition     atomic.Uint32               // changes with the set of others
 	rounds      atomic.Uint32
@@ -226,6 +228,16 @@ func (p *peers) othersLoad() (connections int) {
 	return connections
 }
 
+// othersRoomy returns a bit for each shard that another process leads with CPU to spare.
+func (p *peers) othersRoomy() (shards uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, other := range p.living() {
+		shards |= other.roomy
+	}
+	return shards
+}
+
 func (p *peers) count() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -237,6 +249,9 @@ func (in *Inbox) presence() presence {
 	own.lateShards = in.transit.lines.lateShards()
 	for shard := range in.shards {
 		own.leads |= uint64(oneIf(in.leadsShard(shard))) << shard
+	}
+	if in.peers.hasSpareCPU.Load() {
+		own.roomy = own.leads
 	}
 	if in.peers.draining.Load() || in.peers.listeners.Load() == 0 || in.isLeaving() || in.barred != nil && in.barred() {
 		own.room = 0
@@ -259,6 +274,7 @@ func (in *Inbox) announce() {
 // keepInTouch announces this process, and sends idle streams home, or to those that have fewer.
 func (in *Inbox) keepInTouch() {
 	warnings, slowWarnings := rate.Sometimes{Interval: time.Hour}, rate.Sometimes{Interval: time.Minute}
+	var load threads.Load
 	for ticks := time.Tick(round); ; {
 		in.announce()
 		select {
@@ -275,7 +291,9 @@ func (in *Inbox) keepInTouch() {
 				in.logger.Warn("this machine is much slower than its peers, and leaves work to them; check its load, disk and network")
 			})
 		}
+		in.peers.hasSpareCPU.Store(in.replicas != nil && load.Share(time.Now()) < fullMachine)
 		own := in.presence()
+		in.transit.lines.roomy.Store(own.roomy | in.peers.othersRoomy()&^own.leads)
 		if in.transit.lines.noteLeads(own.leads, in.peers.count(), own.load+in.peers.othersLoad()); own.room > 0 {
 			leaving := in.peers.plan(own, in.transit.lines.crowded(own.leads), in.quietPlaces()...)
 			leaving.urgent = in.isSlow()

@@ -25,18 +25,19 @@ type presence struct {
 	load  int    // connections
 	room  int    // the most that it may have, and 0 if it takes none
 	leads uint64 // a bit for each shard
+	roomy uint64 // its leads, if it has replicas and CPU to spare
 	doors
 	lateShards
 }
 
 // String returns a line to which a later version may add words.
 func (p presence) String() string {
-	return fmt.Sprintf("%s %d %d @%s %d @%s @%s %d %d", p.name, p.load, p.room, p.place, p.leads, p.api, p.reporters, p.late, p.seconds)
+	return fmt.Sprintf("%s %d %d @%s %d @%s @%s %d %d %d", p.name, p.load, p.room, p.place, p.leads, p.api, p.reporters, p.late, p.seconds, p.roomy)
 }
 
 func parsePresence(text string) (p presence, ok bool) {
 	const required = 7 // words, since the seventh release has no more
-	if words, _ := fmt.Sscan(text, &p.name, &p.load, &p.room, &p.place, &p.leads, &p.api, &p.reporters, &p.late, &p.seconds); words < required {
+	if words, _ := fmt.Sscan(text, &p.name, &p.load, &p.room, &p.place, &p.leads, &p.api, &p.reporters, &p.late, &p.seconds, &p.roomy); words < required {
 		return presence{}, false
 	}
 	for _, place := range []*string{&p.place, &p.api, &p.reporters} {

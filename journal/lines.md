@@ -61,7 +61,7 @@ Three options were not built. A refusal with a time to wait costs each source a 
 
 - The rate falls as the store grows. A lone inbox went from 75,000 to 38,000 a second over three million messages, since each text's name is looked up in ever more tables. [A later build](rewriting-hashes.md#the-result) slows less.
 - A refill takes its CPU from the same machines. In one run the rate was 9,000 to 23,000 a second for 30 s after a machine had lost its disk. [A later build](the-beat.md#a-refill-under-load) on more cores kept its receipts, and its service read a third less.
-- When commits take well over 250 ms in every shard at once, a process has little more than its 1.5 to 6 MiB under way, which can be less than the replicas would take.
+- When commits take well over 250 ms in every shard at once, a process has little more than its 1.5 to 6 MiB under way, which can be less than the replicas would take. [That starved busy streams](bugs/slow-commits-starve-busy-streams.md), so a leader with CPU to spare is now given 750 ms.
 - Sources are not slowed for a service that is behind. It read a third as much as they sent on replicas, and a tenth on a lone inbox, and the store holds the rest. One worker on a lone inbox then caught up at 8,000 to 18,000 a second.
 - All of a machine's shards erase at about the same time. The rate then dips to about half for ten seconds. [They now take turns](rewriting-hashes.md#the-result).
 - If a shard cannot give each connection one message in 12 s, sources still dial again. Their old connections are dropped, but the handshakes cost CPU.

@@ -179,7 +179,7 @@ The question was written before its cluster. Does that slice pass its checker tw
 
 The question was written before its cluster. Is that recovery worse than 67f89e29's on the same machines, and is the beat the cause? The slice is as before, with its outage at second 41, no stairs and 100 s in all.
 
-**Neither.** These are single runs on seed 9402, in turn on the same 15 machines, which cost 18 core-hours. All three passed their checker. The minute's backlog did not come back, so its cause is unknown.
+**Neither.** These are single runs on seed 9402, in turn on the same 15 machines, which cost 18 core-hours. All three passed their checker. The minute's backlog did not come back. [One machine has since shown its likely cause.](bugs/slow-commits-starve-busy-streams.md)
 
 | The replicated inbox | 67f89e29 | 024ac81e | That with a beat of 40 ms |
 | --- | --- | --- | --- |

@@ -35,10 +35,6 @@ func newGrouper(bytes int) grouper {
 	return grouper{service: queue(), sources: queue(), bulk: queue(), backlogs: queue(), bytes: bytes, bulkBytes: bytes, lateAfter: lateAfter, chatBytes: new(atomic.Int64)}
 }
 
-func (g grouper) queues() []chan *operation {
-	return []chan *operation{g.service, g.backlogs, g.sources, g.bulk}
-}
-
 func (g grouper) queueFor(op *operation) chan *operation {
 	if op.chat && !op.fromSource || op.greets && op.bytes <= bulkSize {
 		return g.service
