@@ -57,7 +57,7 @@ type Outgoing struct {
 
 // StoredFile is a file that the inbox holds already, to be sent on under Name. However many streams
 // are sent it, it is stored once, until the last of them has no more need of it. If the inbox has
-// several databases, each call stores a copy in each other database that has a recipient.
+// several shards, each call stores a copy in each other shard that has a recipient.
 type StoredFile struct {
 	Name string `json:"name"`
 	// Ref names a source's attachment or, if Stream is set, one of that stream's replies.

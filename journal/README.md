@@ -196,6 +196,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [The tests that changed after a05b3702](tests-replaced-after-a05b3702.md)
 - [Tests that excused something, and what became of each](loose-tests-settled.md)
 - [Promises that contradicted each other or had been weakened](promises-settled.md)
+- [The seventh release's promises, settled row by row](promises-restored.md)
 - [Every promise under faults](promises-under-faults.md)
 
 ## Runs and scale

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A download shares the client's line of 6 Mbit/s with one of the kernel's CUBIC flows. Each must get a third of a fair share.
-CASES='20ms 100ms 1s policer'
+CASES=${CASES:-20ms 100ms 1s policer}
 . "$(dirname "$0")/lab.sh"
 
 ENTRIES=1 with_proxy

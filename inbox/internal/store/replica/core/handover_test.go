@@ -145,7 +145,7 @@ func TestASlowLeaderGivesUpUntilItIsQuickAgain(t *testing.T) {
 				s.await(time.Minute, isHome)
 				s.load(100 * time.Millisecond)
 				s.inBursts(func() bool { return slow }, func(until time.Duration) { stall(home, until) })
-				s.expect(s.await(8*time.Second, func() bool { return !isHome() }), "it keeps leading")
+				s.expect(s.await(5*time.Second, func() bool { return !isHome() }), "it keeps leading")
 				s.expect(!s.await(40*time.Second, isHome), "it leads again while it is slow")
 				slow, home.syncTime, home.lag = false, 0, 0
 				s.expect(s.await(time.Minute, isHome), "it never leads again")
