@@ -23,6 +23,7 @@ import (
 	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
 	"lanternpost/internal/message"
+	"lanternpost/internal/transport/tcp"
 )
 
 // Remote reaches a running inbox through its HTTP API. Its methods are those of [Inbox].
@@ -45,7 +46,7 @@ func NewRemote(base, token string) *Remote {
 // dialAPI makes a connection that sends nothing more once it is closed. The system would
 // otherwise go on repeating a request that was given up, and deliver it ahead of the close.
 func dialAPI(ctx context.Context, _, place string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", place)
+	conn, err := tcp.Race(ctx, new(net.Dialer), "tcp", place)
 	if err == nil {
 		_ = conn.(*net.TCPConn).SetLinger(0) // it fails only once writes do
 	}
