@@ -211,6 +211,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [The whole size](full-size.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The whole size on its worst day](worst-day.md)
+- [The whole size, with every record checked](full-size-checked.md)
 - [Stuck streams, and the return from an outage](return-from-an-outage.md)
 - [What the fixes since cc7f4c5d cost](cost-of-the-fixes.md)
 - [Unexplained runs, tried again](unexplained-runs.md)
