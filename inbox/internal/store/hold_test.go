@@ -196,3 +196,20 @@ func TestAFloodOfFalseMarksPutsOffNoHold(t *testing.T) {
 		t.Error("the store serves on, although a source has shown that it is old")
 	}
 }
+
+func TestAKeyStaysWithdrawnForAStreamThatARestoreTook(t *testing.T) {
+	t.Parallel()
+	first, s := start(t, newMemory(), roomy), newSource(1)
+	backup := first.backUpAll()
+	first.send(s, []byte("a tip"))
+	testkit.Must(first.reply(s, []byte("regretted"), "key"))
+	p := start(t, backup, roomy)
+	if err := p.WithdrawByKey(t.Context(), s.id, "key", testkit.Must(p.StreamNow(t.Context(), s.id))); !errors.Is(err, ErrNotFound) {
+		t.Fatal(err)
+	}
+	p.resumed().send(newSource(1), []byte("a tip"))
+	if _, err := p.reply(s, []byte("regretted"), "key"); !errors.Is(err, ErrKeyExpired) {
+		t.Errorf("a post under the withdrawn key gives %v", err)
+	}
+	testkit.Must(p.reply(s, []byte("another"), "other"))
+}

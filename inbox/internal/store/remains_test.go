@@ -136,3 +136,17 @@ func TestDeletingABannedStreamFreesItsRemains(t *testing.T) {
 		}
 	}
 }
+
+func TestAFreedStreamsMarksShowNoGoingBack(t *testing.T) {
+	t.Parallel()
+	db := newMemory()
+	p, hog := start(t, db, roomy), newSource(1)
+	p.flood(hog, 3000)
+	testkit.Must(0, errors.Join(p.Ban(t.Context(), hog.id, true), p.DeleteStream(t.Context(), hog.id, false)))
+	testkit.Must(0, errors.Join(p.Close(), HoldAtStart(t.Context(), db, Copied)))
+	p = start(t, db, roomy)
+	p.hello(hog)
+	if err := p.resume(Latest); err != nil {
+		t.Error(err)
+	}
+}
