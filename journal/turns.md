@@ -142,3 +142,17 @@ These are alternating runs of `lanternpost testnet run peak --duration 30s` on 3
 | Relays' CPU, s a GB | 20.4, 19.9, 21.2 | 19.9, 20.8, 20.4 |
 
 Warm messages and the CPU are level. The slowest first messages were later on all three seeds, and the slowest attachments on two. We did not trace that.
+
+## The stairs, with all of that day's changes
+
+These are the stairs above on seeds 8301 to 8303, alternately. The host took much of the CPU on the first seed and some on the second, more from 67f89e29 both times, so only the third pair is fair.
+Each cell has the goodput in Gbit/s, and small messages' p99 in seconds.
+
+| Offered | 67f89e29 | 4bec7819 |
+| --- | --- | --- |
+| 3.7 | 0.43, 5.6; 1.72, 2.8; 2.49, 1.9 | 1.67, 2.5; 2.18, 2.1; 2.71, 1.3 |
+| 5.0 | 0.32, 27; 1.15, 4.4; 1.52, 3.2 | 1.71, 4.0; 1.83, 2.9; 1.92, 2.9 |
+| 5.6 | 0.37, 34; 0.79, 11; 1.17, 3.7 | 1.56, 4.0; 1.61, 3.4; 1.90, 2.4 |
+| 7.0 | 0.43, never; 0.75, 7.0; 0.91, 7.4 | 1.38, 3.1; 1.79, 3.9; 1.56, 3.1 |
+
+**The goals are missed.** The fair pair keeps 70% of its best goodput at twice that load, and 58% at 2.6 times, where 67f89e29 keeps 47 and 37%.

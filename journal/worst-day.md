@@ -66,7 +66,7 @@ No slice has 6,000 relays' sparse links, or 140,000 streams that seek a new lead
 
 ## The full run
 
-**It missed every goal for waits and goodput, and its checker failed.** The product was 9a211b40's. `bench/results/full-size.sh` writes the plan, and `full-size.json` beside it is the report, less the rows for single hosts.
+**It missed every goal for waits and goodput, and its checker failed.** The product was 9a211b40's. At 34008f7b, `bench/results/full-size.sh` writes the plan, and `full-size.json` beside it is the report, less the rows for single hosts.
 Of 249 machines with eight cores, 26 scored under 70% of a good one and were given nothing. The others had 13 large exits and 30 replicas alone, and 180 shared the rest. The cluster cost 556 core-hours.
 
 ### Two starts
@@ -172,7 +172,7 @@ The question was written before its cluster. Does that slice pass its checker tw
 - Every confirmed message of 2.1 million in each run was read, once and in order. Seed 9401 failed on twelve attachments of its last stair, and left three messages' outcome unknown.
 - For each Gbit/s, the product took 17.6 and 17.1 cores, the rig's switches 4.3, and the hosts 6.9 and 6.0.
 - In the second run the hosts took a quarter of the time of one replica and of the service. The inbox's commits took 225 ms on average even before the outage.
-- Each replica's machine sent 30,000 to 45,000 packets a second with half of its CPU idle, and [these machines' tunnels queue from about 23,000](full-size.md#the-tunnels-question). We suspect that, and the shorter [beat](the-beat.md) may add to it.
+- We suspected the machines' tunnels, since we misread each replica's packets in 5 s as those of one. [The cause](bugs/slow-commits-starve-busy-streams.md) was another.
   The last slices had 6.2 and 4.8 s in the outage, so we feared a regression.
 
 ### The code or the machines, again
@@ -186,7 +186,7 @@ The question was written before its cluster. Is that recovery worse than 67f89e2
 | Receipts' p99, s: steady; in the outage | 1.28; 6.5 | 0.75; 4.0 | 1.00; 4.2 |
 | In the next 10 s; after that | 6.5; 11.8 | 1.1; 1.2 | 1.2; 0.84 |
 | Its commits' mean in the steady part, ms | 362 | 59 | 99 |
-| Packets that each replica's machine sent, in thousands a second | 25 to 45 | 37 to 41 | 35 to 37 |
+| Packets that each replica's machine sent, in thousands in 5 s | 25 to 45 | 37 to 41 | 35 to 37 |
 | Time that the worst replica's host took, % | 35 | 23 | 22 |
 
 The old build had the worst host, so the runs do not say how much of the gain is the code's. A longer beat saves few packets.
