@@ -67,11 +67,20 @@ func (d *Delivery) appendFrames(frames []Frame) []Frame {
 func (s *Stream) debt(c *connection) debt {
 	d := debt{answers: s.state.Saved.Number + c.lastReply + c.listFrames, receiving: s.receivers > 0}
 	if c.written > 0 && len(s.queue) > 0 {
-		d.oldest, d.bytes = s.queue[0], len(s.queue[0].body)
+		d.oldest, d.bytes = s.queue[0], withItsRecord(s.queue[:min(c.written, len(s.queue))], func(d *Delivery) int { return len(d.body) })
 	}
 	d.replies = c.lastReply < c.lastWaiting && len(s.replies) == 0 && !c.damaged
 	d.owed = d.oldest != nil || c.polled || c.listing != nil || c.asked > s.confirmed() || d.replies
 	return d
+}
+
+// withItsRecord returns the size of the first that was sent. The inbox can read a short one only with the rest of its record.
+func withItsRecord[T any](sent []T, size func(T) int) int {
+	bytes := size(sent[0])
+	for i := 1; i < len(sent) && bytes < recordSize; i++ {
+		bytes = min(bytes+size(sent[i]), recordSize)
+	}
+	return bytes
 }
 
 func (s *Stream) load() load {

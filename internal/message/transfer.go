@@ -281,13 +281,7 @@ func (t *transfer) onRefusal(_ *connection, refusal Refusal, _ Additions) error 
 func (t *transfer) debt(c *connection) debt {
 	d := debt{owed: c == t.carrier && len(t.sent) > 0, answers: t.answers, fetching: t.fetches}
 	if d.replies = d.owed && t.fetches; d.owed && !t.fetches {
-		d.oldest, d.bytes = t.sent[0], len(t.sent[0].body)
-		for _, next := range t.sent[1:] { // the inbox can read a short piece only with the rest of its record
-			if d.bytes >= recordSize {
-				break
-			}
-			d.bytes = min(d.bytes+len(next.body), recordSize)
-		}
+		d.oldest, d.bytes = t.sent[0], withItsRecord(t.sent, func(s *step) int { return len(s.body) })
 	}
 	return d
 }

@@ -42,4 +42,7 @@ Status: fixed
 **Cost.** On a slow line, a dead tunnel, port or bridge is replaced up to 20 s later, or 30 s after a slow handshake. An entry that answers late makes the whole line pass for slow, until 80 packets have been delivered quickly or for a minute.
 Meanwhile a middle that swallows one leg keeps it. Behind another program's queue of over 4 s, a link falls to a few packets in each round trip. A tunnel with round trips of over a second has at most 116 kB of each class in flight.
 
-**Not tried.** Bridges get the same patience and windows, but none was run on a slow line. Many short messages that share a record still get 28 s for it, which is too little under 5 kbit/s.
+**Not tried.** Bridges get the same patience and windows, but none was run on a slow line.
+
+**Short texts had the same fault.** Many of them that share a record got 28 s for it, so on a line of 4 kbit/s none of 150 arrived in ten minutes. A text now counts as long as its record, like a piece, and they take under six minutes (`TestShortTextsThatShareARecordArriveOnASlowLine`).
+The cost is that a stream with 8 KiB of texts on their way is as patient with a slow circuit as one with a long text.

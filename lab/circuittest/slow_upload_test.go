@@ -20,14 +20,20 @@ func slowDown(line netem.Duplex, kbit float64, buffer time.Duration) {
 	}
 }
 
+// welcomedStream has had a receipt.
+func welcomedStream(t *testing.T, h *hotspot, s *client.Session) *message.Stream {
+	address := h.n.hostInboxBehind(func(conn net.Conn) net.Conn { return conn })
+	connect := func(ctx context.Context, hostPort string) (net.Conn, error) { return s.Connect(ctx, hostPort) }
+	stream := message.OpenAt(t.Context(), message.NewState(address, time.Now()), message.Route{Dial: connect, KeepAlive: client.DefaultKeepAlive})
+	testkit.Must(0, testkit.Must(stream.Send(t.Context(), []byte("hello"))).Wait(t.Context()))
+	return stream
+}
+
 // uploadSlowly gives a file that needs 75 s of its line four times that.
 func uploadSlowly(t *testing.T, h *hotspot, s *client.Session, line netem.Duplex, kbit float64, buffer time.Duration) {
 	const patience = 5 * time.Minute
-	address, size := h.n.hostInboxBehind(func(conn net.Conn) net.Conn { return conn }), int(75*kbit*1000/8)
-	connect := func(ctx context.Context, hostPort string) (net.Conn, error) { return s.Connect(ctx, hostPort) }
-	stream := message.OpenAt(t.Context(), message.NewState(address, time.Now()), message.Route{Dial: connect, KeepAlive: client.DefaultKeepAlive})
+	stream, size := welcomedStream(t, h, s), int(75*kbit*1000/8)
 	defer stream.Close()
-	testkit.Must(0, testkit.Must(stream.Send(t.Context(), []byte("hello"))).Wait(t.Context()))
 	slowDown(line, kbit, buffer)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -52,6 +58,24 @@ func TestASlowUploadDoesNotFillADeepBuffer(t *testing.T) {
 	inHotspot(t, false, func(t *testing.T, h *hotspot, s *client.Session) {
 		h.tcpLines[0].Up.SetCut(true)
 		uploadSlowly(t, h, s, h.udp, 6, 10*time.Second)
+	})
+}
+
+func TestShortTextsThatShareARecordArriveOnASlowLine(t *testing.T) {
+	t.Parallel()
+	inHotspot(t, false, func(t *testing.T, h *hotspot, s *client.Session) {
+		h.tcpLines[0].Up.SetCut(true)
+		stream := welcomedStream(t, h, s)
+		defer stream.Close()
+		slowDown(h.udp, 4, 10*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		for range 150 {
+			testkit.Must(stream.Send(ctx, randomBytes(200)))
+		}
+		if err := stream.Flush(ctx); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
