@@ -228,7 +228,9 @@ func withMemory[Page any](in *Inbox, r *request, shard int, size int64, call fun
 		return none, err
 	}
 	defer release()
-	if err := r.pages.reserve(r.Context(), in.transit, size); err != nil {
+	if err := in.store.AwaitLeader(r.Context(), shard); err != nil { // or a few shards without one would hold all the memory
+		return none, err
+	} else if err := r.pages.reserve(r.Context(), in.transit, size); err != nil {
 		return none, err
 	}
 	return call(r.Context())

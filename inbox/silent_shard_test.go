@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -79,4 +80,53 @@ func TestARevokedTokenThatAFullStoreCannotDropShutsNoOtherOut(t *testing.T) {
 	must(r.admit(r.ctx, reportersRoutes[0], valid, ""))
 	_, err := r.admit(r.ctx, reportersRoutes[0], stolen, "")
 	r.wantError(err, errUnauthorized)
+}
+
+func TestACallThatWaitsForALeaderHoldsNoMemoryForPages(t *testing.T) {
+	t.Parallel()
+	const shards = 4
+	m := newQuietInbox(t, InitOptions{Peers: peerAddresses(4), Shards: shards})
+	check(errors.Join(m.machines[2].Close(), m.machines[3].Close()))
+	var sound, silent int
+	for shard := 1; shard <= shards; shard++ {
+		if m.replicas.Group(shard-1) != nil && m.machines[1].replicas.Group(shard-1) != nil {
+			sound = shard
+		} else {
+			silent = shard
+		}
+	}
+	m.eventually("a shard without a leader", func() bool {
+		now, cancel := context.WithCancel(m.ctx)
+		cancel()
+		return m.store.AwaitLeader(now, silent) != nil
+	})
+	var others pageLoan // which leaves one page
+	check(others.reserve(m.ctx, m.transit, pagesBeside(m.config.budget().transit)-pageMemory))
+	remote, ended := m.remote(), make(chan struct{})
+	read := func(shard int) error {
+		stream := m.newState().ID()
+		for ShardOf(stream, shards) != shard {
+			stream = m.newState().ID()
+		}
+		_, err := remote.ReadStream(m.ctx, stream, Ref{}, 0)
+		return err
+	}
+	go func() { _ = read(silent); close(ended) }()
+	m.eventually("the call to wait", func() bool {
+		free := m.shares[silent].TryAcquire(1)
+		if free {
+			m.shares[silent].Release(1)
+		}
+		return !free
+	})
+	for range 5 {
+		if err := read(sound); err != nil && !errors.Is(err, ErrNotFound) {
+			t.Fatal(err)
+		}
+	}
+	select {
+	case <-ended:
+		t.Error("the sound shard was read only once the other call had given up")
+	default:
+	}
 }

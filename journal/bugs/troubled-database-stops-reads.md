@@ -13,4 +13,6 @@ Status: fixed
 
 **Tests.** `TestCallsThatWaitForOneShardLeaveMemoryForAnothersPages`, `TestNewsThatFindsTheDiskFullFailsNoTransaction`, `TestAReadThatSharesACommitOutlastsAFullDisk` and `TestARevokedTokenThatAFullStoreCannotDropShutsNoOtherOut`.
 
-**Cost.** With the default memory, a process reads two large pages of one shard at a time, where it read eight. A small `memory` now gives pages 36 MiB, not 24, since the tester of this fix found none left there. Three silent shards can still take all of it, or two with a small `memory`, and the memory for writes is still shared.
+**Cost.** With the default memory, a process reads two large pages of one shard at a time, where it read eight. A small `memory` now gives pages 36 MiB, not 24, since the tester of this fix found none left there. The memory for writes is still shared.
+
+**Several shards without a leader** still took all the memory for pages, so a sound shard's read waited 5 s for each call ahead of it. A call now waits for its shard's leader before it takes any (`TestACallThatWaitsForALeaderHoldsNoMemoryForPages`). One that began just before its leader fell silent still holds its page for up to 5 s.
