@@ -37,7 +37,7 @@ func TestEveryPeerLearnsOfAMasthead(t *testing.T) {
 
 func TestARenewedMastheadIsNotCalledALackOfRoom(t *testing.T) {
 	t.Parallel()
-	r, key, cards := newRig(t, onDisk(vfs.NewMem()), Config{}), seal.NewNewsroomKey(), seal.Cards{must(seal.NewKey("alice")).Card()}
+	r, key, cards := newRig(t, onDisk(vfs.NewMem()), Config{Dir: t.TempDir()}), seal.NewNewsroomKey(), seal.Cards{must(seal.NewKey("alice")).Card()}
 	first := must(key.Sign(cards, seal.Stamp{}, time.Now(), time.Hour))
 	renewed := must(key.Sign(cards, first.Stamp, time.Now(), time.Hour))
 	check(r.SetMasthead(r.ctx, renewed.Text()))
