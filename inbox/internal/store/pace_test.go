@@ -23,21 +23,25 @@ func TestOnlyAMachineThatIsShortOfCPUAndHasManySourcesAtWorkHasABeat(t *testing.
 	var load float64
 	p := pace{busy: func(time.Time) float64 { return load }}
 	for _, c := range []struct {
-		op          *operation
-		perSecond   int
-		load        float64
-		least, most time.Duration
+		op        *operation
+		perSecond int
+		load      float64
+		want      time.Duration
 	}{
-		{chat, 50_000, 0.9, longestBeat, longestBeat},
-		{chat, 50_000, easyLoad, 0, 0},
-		{chat, 2000, (easyLoad + fullLoad) / 2, longestBeat / 8, longestBeat * 5 / 8},
-		{chat, 200, 1, 0, 0},
-		{chat, 400, 1, 1, longestBeat / 2},
-		{service, 50_000, 1, 0, 0},
+		{chat, 50_000, 0.9, longestBeat},
+		{chat, 50_000, easyLoad, 0},
+		{chat, 2000, 0.43, longestBeat / 4},
+		{chat, 200, 1, 0},
+		{chat, 400, 1, longestBeat / 2},
+		{service, 50_000, 1, 0},
 	} {
 		load = c.load
-		if beat := beatAfter(&p, c.op, c.perSecond, &now); beat < c.least || beat > c.most {
+		if beat := beatAfter(&p, c.op, c.perSecond, &now); beat != c.want {
 			t.Errorf("%+v has a beat of %v", c, beat)
+		}
+		calm := pace{busy: p.busy, window: now, load: p.load, beat: p.beat}
+		if beat := calm.rest([]*operation{c.op}, 0, now.Add(paceWindow)); beat != 0 {
+			t.Errorf("%+v still has a beat of %v after a calm", c, beat)
 		}
 	}
 }

@@ -157,6 +157,7 @@ func TestEachPlantedFaultIsFoundAndNothingElse(t *testing.T) {
 		"a weight that jumps":             {[]Event{second(hash, entry, 10001, 10001)}, []Rule{Growth}},
 		"a share that jumps":              {[]Event{second(hash, entry, 8000, 4000)}, []Rule{Growth}},
 		"a large newcomer":                {[]Event{second(hash, entry, 8000, 8000, 5001)}, []Rule{Growth}},
+		"many newcomers":                  {[]Event{second(hash, entry, 8000, 8000, 2001, 2000)}, []Rule{Growth}},
 		"an entry turned exit":            {[]Event{second(hash, exit, 1000, 1000)}, []Rule{Side}},
 		"a machine without a record":      {[]Event{{Kind: Joined, Host: "middle"}}, []Rule{Incomplete}},
 		"a clock that is ahead":           {[]Event{message(Read, 2, "x"), message(Sent, 2, "x"), accepted, dialled, end(10, Clean)}, nil},

@@ -124,10 +124,16 @@ func (v Verdict) succession(epochs map[uint64]sighting) {
 
 func (v Verdict) growth(parent, child sighting, past map[[32]byte]relay, at position) {
 	var totalBefore, totalNow uint64 // of the relays that have weight in both
+	var arrivals uint64
 	for id, listed := range child.relays {
 		if before, now := parent.relays[id].weight[at], listed.weight[at]; before > 0 && now > 0 {
 			totalBefore, totalNow = totalBefore+before, totalNow+now
+		} else {
+			arrivals += now
 		}
+	}
+	if totalNow > 0 && 4*arrivals > totalNow {
+		v.broke(Growth, child.first, "in epoch %d, position %d, new weights added %d to %d", child.epoch, at, arrivals, totalNow)
 	}
 	for id, listed := range child.relays {
 		before, now := parent.relays[id].weight[at], listed.weight[at]
