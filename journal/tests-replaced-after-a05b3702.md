@@ -67,3 +67,36 @@ The new fault `slow line` is among those that `bench/blackbox/replicas.sh` plays
 - `bench/bugs/open.txt` has dropped one command for `waits-under-overload`, and changed another's case and seeds. Neither was run.
 - Tests that were only added were not judged, and no fix was taken out to see its test fail.
 - Nothing that landed after 146d6531 was read.
+
+## A second reading
+
+Another model, which had written none of those changes either, took the five that were left looser, two tests of failovers that the first had missed, and what [earlier readings](tests-replaced-after-81d37841.md) had left weaker.
+
+### As strict again
+
+| What checked less | Now |
+| --- | --- |
+| The beat's test allowed ranges, and gave the beat 7 s to end. | Each case has one value, and one calm window must end the beat. |
+| A fleet's `stop` waits for its port. | `TestAPeersPortIsFreeOnceItHasClosed` takes the port at once. It runs beside no other test, so no child holds the socket. |
+| No test showed snapshots from before the founding that come back without a boot. | The old expected failure is back, as `TestKnownBugSecondFounding`, and still fails. |
+| Nothing in CI timed a failover on real processes. | The step `failover` does, with the promised 3 s and 5 s, and the 20 s for erasing. |
+| CI's tests had free syncs, but for two. | The step `disk` runs the tests of backups, restores and growing on the disk. The others stay in memory, since 1,750 syncs at 35 ms are [a test's whole minute](chance-failures.md#after-34008f7b). The simulated disks play the power cuts. |
+| The test with 257 letters, and that with 32 restores, had lost their minute for the whole. | The step `disk` gives them that minute. The failover's test has it in `alone`. |
+| Tests of conversations no longer crossed an epoch. | `TestAConversationGoesOnAcrossEpochs` crosses three. |
+| The black box did not check that new weights add at most a quarter. | It does, and a planted case fails. |
+
+### Cannot be as before
+
+- **`TestAFailoverBansOnce` and `TestAFailoverDropsOnce`** demand an unknown outcome, where they demanded success. They accept no other answer, and check "once" as before.
+  The inbox looks the same whether the first try took effect and was undone, or never arrived and another caller banned and lifted. Success would be false in the second history, and [was, in a real run](bugs/confirmed-ban-does-nothing.md). Only a stored name for each call could tell them apart. No release has given that success, since the last one banned again.
+- **`TestABacklogDoesNotMakeCollectingDearer`.** The old bound is the old rule, which kept the collector busy. To bring it back is to undo that change. The bound that users are promised, the process's `memory`, has its own unchanged test.
+- **The storms' excuse for one hold.** Two machines had gone back, so a hold is the right answer, and the old test demanded a wrong one.
+- **The longer waits after a death** are the lease that guards against a machine which goes back with its memory. The old limits are shorter than that lease.
+- **Disks from before an upgrade** left the storms with the earlier release's peers, which can no longer connect. One history keeps them.
+- **The mutant that needs seed 4,818** is no gap. Its test also plays that seed with the rule, and fails if the product has lost it.
+- **The black box lets a weight return from zero to its last one,** which is now [the authorities' rule](bugs/weight-grows-through-zero.md). Its excuse for a reset dial is [a listed bug](bugs/early-dial-is-reset.md).
+
+### Still looser
+
+- Only the replay plays a surge through a whole network, and nothing bounds a large crowd's dials during a long outage.
+- The black box never runs `inbox restore`, which only the tests of the manual's recipes do. It allows deleted text 20 s, where the manual says "about 10 s", and a run under load took 11.7.
