@@ -149,4 +149,16 @@ Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363f
 | `TestUploadsUnderWayHideNoLostFile` met a loss, and later hung | The test made its backup once the uploads had connected, so a late welcome could give one a mark that the restore took. Our first guess was its sleep of 2 s, and a gate in its place turned the failure into a hang. | It waits for the welcomes. With those delayed by up to 60 ms, 59 of 200 runs failed before, and none after. [Another model has checked that](tests-replaced-after-67f89e29.md). |
 | A test binary died twice in Pebble's reclaiming, on a missing file | Probably another failure, which this one hid. Three rigs arranged to close their inbox only after it listened and had resumed. If one of those steps panicked, the test's folder was removed under the open store, whose next erasing ended the process before the first panic was printed. | They arrange it at once. Taking the port by hand gave just that crash, with no word of the port. The first failures themselves left no trace. |
 
+### After 34008f7b
+
+| Seen as | Cause | Now |
+| --- | --- | --- |
+| `TestWatchersHearOfAnOutageThatTheCircuitOutlasts` found its client ready. It was the one failure of `go test ./...` on two cores, which took 31 minutes. | The product. A client that is stopped nearly all the time [did not call itself offline](bugs/own-pause-accuses.md). | Mended. |
+| `TestABackupChangesTheNumberOfMachines` and `TestABackupNeverDecidesThePeers` ran out of their minute | The disk's queue. They make 3,400 and 1,750 syncs, mostly in turn, with 2 s and 0.6 s of CPU. With 30 ms added to each sync, the first failed as it had, and the second took 52 s. With eight copies on two cores, and pauses of up to 1.5 s, each passed 64 runs of 64. | Beside other tests their folders are in memory. CI runs them on the disk too, in the step `disk`. Their limits are the same. |
+| `TestNobodyOnTheOtherMachinesNoticesAFailover` ran out of time | Not found. With six copies on two cores, the longest of its waits took 6.6 s of its 30. With its whole process stopped for up to 2.5 s every few seconds, the longest took 18 s. Some of those runs failed in another way: a call that had waited its 5 s for a leader said so, truly. | Unchanged. |
+| `TestEachLossIsExactAndNothingArrivesTwice` failed on seed 554, and on five more of 2,000 | The test's oracle. [The rule](unchecked-after-an-upgrade.md) lets a source call a text unchecked beside a skipped place that it has never seen, or if its marks cover a text that a backup brought back. The oracle knew neither. In two seeds it also expected word of a loss, although the store held those texts under earlier numbers. | It knows those cases, and passes 2,000 seeds. Five of the six are played by default. |
+| `TestPeakMemoryWith6000Relays` had half a megabyte to spare | [The program's size](bugs/stalled-upload-takes-memory.md). | It has half a megabyte more. |
+| `TestATransferKeepsItsCircuitWhileItWaitsForItsTurn` needed a wait of 90 s, and had 90.7 | That bound only shows that the test has its load, and the cells alone take the CPU 83 s. It had been lowered to 60. | It is 80, and 16 runs had 88 to 96. With no drip at all the test still passes, so only the flow's own tests hold that rule. |
+| A test changed a file in the repository | Its inbox had no folder, and so kept its masthead beside the tests, where every other such inbox read it. | It has a folder. |
+
 `TestExitProcessKeepsToItsMemoryUnderHostileClients` passed 24 of 24 runs, four at a time on two shared cores, so its failure is still not traced.

@@ -19,7 +19,7 @@ The testers, all models, left these suspicions. This page says what became of ea
 | A missing `store/grown` sets a sound store aside. | True, and [mended](bugs/growing-again-serves-an-old-store.md) for stores whose origin comes from the word. |
 | A replica once took 66 s to become current on busy cores. | Not traced. Its state suits [a copy that repeated itself](bugs/replica-never-catches-up.md). With that mended, one run of the same seed on three cores had 56 faults of the inbox, and the longest return took 7 s. |
 | A replica whose `WITNESS` was removed after a clean stop starts as current. | Harmless, by reading. Its log gives back what the state lacks, and it halts if the state is behind the log's start. |
-| Two replicas with damage in different bodies may never refill the third. Damage may halt a replica that a whole copy could have mended. | True by reading, and not changed. Neither gives a wrong answer, and `status` names the failure. |
+| Two replicas with damage in different bodies may never refill the third. Damage may halt a replica that a whole copy could have mended. | The first is [an open bug](bugs/damaged-pair-refills-nobody.md), and the second is true by reading. Neither gives a wrong answer, and `status` names the failure. |
 | A long absence may cost a copy of nearly everything, and reads may flood a follower that is being probed. | Not tried. They would cost only time. |
 | A lone inbox's backup keeps `own_address` on any machine. | True by reading, and not changed. A lone inbox has only one machine, and one that [left PostgreSQL](bugs/import-strands-the-sources.md) needs the setting. |
 

@@ -84,5 +84,5 @@ About 200 are [the exit's first window](short-transfers.md#the-exits-first-windo
 
 ## Left
 
-- A sealed file is opened on the goroutine that hands over texts, so a text can wait for that.
+- A sealed file is opened on the goroutine that hands over texts, so [a text can wait for that](bugs/opening-a-file-delays-a-text.md).
 - Three of about thirty captioned uploads took 2 s longer. The one that we traced stalled in mid-transfer. A drill pauses attachments for about that long, but we did not check whether one was held then.

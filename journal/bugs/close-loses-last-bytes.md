@@ -1,6 +1,6 @@
 # Close lost the last bytes if the destination answered
 
-Status: fixed
+Status: partly fixed
 
 The tester of clients, a model, found it (the script clients/04). A destination that answered as it read got up to 50 kB too few.
 
@@ -16,3 +16,6 @@ The tester of clients, a model, found it (the script clients/04). A destination 
 
 - The client stopped discarding once nothing had been taken for a minute. A destination that paused for 90 s, and then wrote 8 MB before it read, never got the end (the script break-relay/01). The client now discards for the whole 15 minutes, which is how long it may download for nothing. The test is the case "it pauses and answers much" of `TestCloseDeliversHoweverTheDestinationReads`.
 - The exit could close a socket whose last few kilobytes the kernel still held. Linux resets such a socket after a pause of between 300 and 400 s, so the destination lost up to 8 kB (the script break-relay/02). The exit now waits until the kernel has sent everything, at the cost of two system calls for each connection. The test is `TestAnUploadEndsOnlyOnceTheKernelHasSentItAll`.
+
+**What a user can still meet.** The two cases under "Cost" break the promise that `Close` delivers what was written. The destination sees a reset, so it never takes the part for the whole, but the program that closed is not told.
+To be sure, call `CloseWrite` and read to the end. `TestKnownBugCloseLosesLastBytes` has both cases. No fix has been tried, since any bound has such a case, and without one an exit would hold a connection for nobody.

@@ -17,6 +17,9 @@ A first window of 1 MiB saved another 0.5 MB. We took that back after an upload 
 So an upload whose quickest answer took under 600 ms now has that part of its window, and at least a quarter. Sixteen runs then had 23.1 to 24.5 MB. On a near path a large upload reaches its full speed later, which we did not time.
 A first window of 1 MiB for all transfers still reached 25.3 MB, and kept twenty downloads from travelling together. A bound of 200 ms changed nothing, since the inbox gathers pieces for 100.
 
+A quarter of a megabyte of compiled patterns stayed in every app's heap, and they are now [compiled at their first use](../../internal/base/lazy/lazy.go). In ten pairs of runs on two cores, the peak went from 22.5 to 24.2 MB to 22.4 to 23.8, and its median from 23.5 to 23.0.
+With the test's process stopped for two thirds of the time, it is 23.5 to 25.1, so the test can still fail on a starved machine: its answers then look far away, and get the whole window. The program and the C library are 13 MB of the peak, and two consensuses 2.1, which Go doubles.
+
 **Test.** `TestAnUploadsWindowFitsItsRoundTrip` and `TestAWindowHoldsLittleForAnInboxThatStopsAnswering`. `TestPeakMemoryWith6000Relays` gives the app eight threads, as a phone has. It took the host's number before, so it was easier on two cores and failed by chance on 32.
 
 **Cost.** An upload to an inbox whose syncs take over a second is slower. We did not time that.

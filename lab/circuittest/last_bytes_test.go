@@ -50,22 +50,24 @@ func TestCloseDeliversHoweverTheDestinationReads(t *testing.T) {
 		"it pauses and answers much": {slowReader{pause: 12 * time.Minute, greeting: 20 << 20}, 9_000_000},
 		"it takes longer than hours": {slowReader{gap: 2 * time.Minute}, 4_500_000},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
-				s, _ := n.newSession()
-				address, taken := test.host(n)
-				conn := dial(t, s, address)
-				_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
-				written, _ := conn.Write(make([]byte, test.size))
-				_ = conn.Close()
-				if got := <-taken; got != written {
-					t.Errorf("the destination got %d of %d bytes", got, written)
-				}
-				n.awaitEmpty(t)
-			})
-		})
+		t.Run(name, func(t *testing.T) { test.getsAllBeforeClose(t, test.size) })
 	}
+}
+
+func (r slowReader) getsAllBeforeClose(t *testing.T, size int) {
+	t.Parallel()
+	Simulate(t, spread(Standard(100, 1)), func(t *testing.T, n *Network) {
+		s, _ := n.newSession()
+		address, taken := r.host(n)
+		conn := dial(t, s, address)
+		_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+		written, _ := conn.Write(make([]byte, size))
+		_ = conn.Close()
+		if got := <-taken; got != written {
+			t.Errorf("the destination got %d of %d bytes", got, written)
+		}
+		n.awaitEmpty(t)
+	})
 }
 
 func TestAnExitSoonStopsADownloadThatWasClosed(t *testing.T) {
