@@ -171,12 +171,14 @@ func (l *line) moved() bool {
 }
 
 func (l *line) close() {
-	// A tunnel that works is soon empty, and serves other circuits too.
-	mayBeStuck := l.failed.Load() && (l.forbidden.Load() || l.source.client.user.Offline())
+	// A tunnel serves other circuits too, and is soon empty if it works. But a line that has just died looks the same, which matters for a sealed letter.
+	core := l.source.client.core
+	mayBeStuck := l.failed.Load() && (l.forbidden.Load() || l.source.client.user.Offline() || core.gate.guards(l) && core.routes != nil && core.routes.Tunnelled())
 	_ = l.Close()                                          // each delivery has had its say
 	if l.failed.Load() && l.inner.Recall() && mayBeStuck { // nothing watches for a dropped key from now on
-		l.source.client.core.dropBuffered()
+		core.dropBuffered()
 	}
+	core.gate.release(l)
 	l.stopWatching()
 	l.following.Wait()
 }

@@ -124,7 +124,10 @@ var errMoved = fmt.Errorf("another command has taken the conversation to the inb
 func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sending, checkReporters func() error, send func(context.Context) error) error {
 	permitted, forbid := context.WithCancelCause(ctx)
 	defer forbid(nil)
-	check := l.file.Permit(letters...)
+	check, gate := l.file.Permit(letters...), &l.source.client.core.gate
+	if letters != nil && len(l.file.Reporters) > 0 {
+		check = gate.guard(l, check)
+	}
 	var done atomic.Bool
 	permit := func() error {
 		unchecked := checkReporters() // first, since it stores what the next check needs
@@ -142,7 +145,9 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	l.inner.SetPermit(permit)
 	err := l.patience.Limit(permitted, func() bool { return permit() == nil && l.moved() }, send)
 	l.failed.Store(err != nil)
-	done.Store(err == nil)
+	if done.Store(err == nil); err == nil {
+		gate.release(l)
+	}
 	if err != nil && ctx.Err() != nil { // as after Forget
 		l.forbidden.Store(permit() != nil)
 	} else if err != nil && (permitted.Err() != nil || permit() != nil) { // a copy that was erased looks damaged

@@ -52,7 +52,12 @@ func (in *Inbox) Resume(ctx context.Context, how Resumption, asOf AsOf) error {
 	} else if err := in.checkAlone(ctx); err != nil {
 		return err
 	}
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Resume(ctx, how, asOf) })
+	return in.do(ctx, func(ctx context.Context) error {
+		if err := in.checkMastheadConfirmed(ctx); err != nil {
+			return err
+		}
+		return in.store.Resume(ctx, how, asOf)
+	})
 }
 
 // Resume is [Inbox.Resume].

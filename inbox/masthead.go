@@ -28,7 +28,12 @@ const (
 	mastheadStep = 2 * time.Second
 	// mastheadFile has the last masthead that this machine has seen, since a restore takes the store back to an earlier one.
 	mastheadFile = "last-masthead.json"
+	// unconfirmedFile is in a folder that was restored without a mastheadFile, so that its store's masthead may name a key that has since been revoked.
+	unconfirmedFile = "masthead.restored"
 )
+
+var errUnconfirmed = fmt.Errorf("%w: this folder has lost its last masthead, and the backup's may name a key that has since been revoked: "+
+	"get the latest from the editor or a reporter, and first run `lanternpost inbox masthead FILE` on this machine", errBadRequest)
 
 // masthead is a process's copy of the newsroom's signed list of reporters. It is read only once a source has asked for it, or the machine has seen one.
 type masthead struct {
@@ -37,6 +42,7 @@ type masthead struct {
 	copy      atomic.Pointer[mastheadCopy]
 
 	path     string                        // of mastheadFile
+	doubt    string                        // the path of unconfirmedFile
 	kept     atomic.Pointer[seal.Masthead] // what that holds, or nil
 	warnings rate.Sometimes
 }
@@ -49,6 +55,7 @@ type mastheadCopy struct {
 // recallMasthead comes before the inbox serves. A file that cannot be read counts as none, since the reporters have copies too.
 func (in *Inbox) recallMasthead(c Config) {
 	in.masthead.path, in.masthead.warnings.Interval = filepath.Join(c.Dir, mastheadFile), time.Hour
+	in.masthead.doubt = filepath.Join(c.Dir, unconfirmedFile)
 	text, _ := os.ReadFile(in.masthead.path)
 	if kept, err := seal.ParseMasthead(string(text)); err == nil {
 		in.masthead.kept.Store(&kept)
@@ -100,8 +107,23 @@ func (in *Inbox) keepMasthead() {
 			return
 		case <-time.After(mastheadStep):
 			_ = in.readMasthead(in.ctx) // the copy serves meanwhile
+			if !config.IsMissing(in.masthead.doubt) {
+				if hold, err := in.store.Held(in.ctx); hold == nil && err == nil { // another machine has resumed
+					_ = config.Remove(in.masthead.doubt) // or else the next look does
+				}
+			}
 		}
 	}
+}
+
+// checkMastheadConfirmed keeps an inbox held while sources could get a masthead from it that nobody has vouched for since a restore.
+func (in *Inbox) checkMastheadConfirmed(ctx context.Context) error {
+	if config.IsMissing(in.masthead.doubt) {
+		return nil
+	} else if text, _, err := in.latestMasthead(ctx); err != nil || text == "" { // another store may have taken that one's place
+		return err
+	}
+	return errUnconfirmed
 }
 
 // readMasthead tells the sources that are connected of a new one.
@@ -188,8 +210,10 @@ func (in *Inbox) SetMasthead(ctx context.Context, text string) error {
 	return in.do(ctx, func(ctx context.Context) error {
 		if err := in.store.SetMasthead(ctx, m, isOperator); err != nil {
 			return err
+		} else if err := in.readMasthead(ctx); err != nil || config.IsMissing(in.masthead.doubt) {
+			return err
 		}
-		return in.readMasthead(ctx)
+		return config.Remove(in.masthead.doubt)
 	})
 }
 

@@ -146,6 +146,9 @@ func (d *storeDraft) restoreShard(ctx context.Context, shard int, keep bool, b *
 				d.carries[shard].AddLeftOut(page)
 				err = page.Apply(ctx, db)
 			}
+			if shard == 0 && page.HasMasthead() && !exists(d.home, mastheadFile) {
+				err = errors.Join(err, d.keepLine(unconfirmedFile, "unconfirmed"))
+			}
 			err = errors.Join(err, b.advance())
 		}
 		return err

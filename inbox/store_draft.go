@@ -200,7 +200,7 @@ func (d *storeDraft) putInPlace() error {
 	if err == nil && !d.isReplicated() {
 		err = os.RemoveAll(filepath.Join(d.home, peerFile))
 	}
-	for _, name := range slices.Concat([]string{peerFile, presumedFile}, folderFiles) {
+	for _, name := range slices.Concat([]string{unconfirmedFile, peerFile, presumedFile}, folderFiles) {
 		if err == nil {
 			err = d.addIfMissing(name)
 		}

@@ -48,5 +48,6 @@ A tester restored a backup from before a revocation, and a new source sealed for
 | The store that was moved aside | Less than the folder, since it may be unreadable | | No |
 | A source | A lost folder, perhaps a little sooner | Strangers would upload 96 KiB for the inbox to check, and an inbox without a masthead could not tell whose key to trust | No |
 
+An inbox whose folder was lost now [resumes only once it is given a masthead](bugs/lost-folder-revives-a-revoked-key.md).
 Nothing is put back over another newsroom key, since a machine that was away could then bring a stolen key back.
 The tests are `TestARestoreForgetsNoMasthead` and `TestAReporterGivesTheInboxAMastheadThatItLacks`.

@@ -3,9 +3,11 @@ package library_test
 import (
 	"context"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternpost"
 	"lanternpost/internal/testkit"
@@ -15,6 +17,7 @@ import (
 type bufferingConn struct {
 	net.Conn
 	down          *atomic.Bool
+	held          *atomic.Int64 // bytes, by all
 	holds, resets atomic.Bool
 	closed        chan struct{}
 	closing       sync.Once
@@ -23,6 +26,7 @@ type bufferingConn struct {
 func (c *bufferingConn) Write(p []byte) (int, error) {
 	if c.down.Load() {
 		c.holds.Store(true)
+		c.held.Add(int64(len(p)))
 		return len(p), nil
 	}
 	return c.Conn.Write(p)
@@ -40,8 +44,36 @@ func (c *bufferingConn) Close() error {
 
 func TestATunnelKeepsNothingOfALetterForADroppedKey(t *testing.T) {
 	t.Parallel()
+	expectEmptiedTunnels(t, func(p *post, cut func(), _ func() bool) { p.flushOffline(cut, func() {}) })
+}
+
+// Nothing would watch for a key that is dropped afterwards.
+func TestATunnelKeepsNothingOfASealedLetterWhoseCallIsCancelled(t *testing.T) {
+	t.Parallel()
+	expectEmptiedTunnels(t, func(p *post, cut func(), isHeld func() bool) {
+		talk := p.open()
+		queue(talk, "first")
+		testkit.Must(0, talk.Flush(testkit.Context(t)))
+		cut()
+		queue(talk, strings.Repeat("secret", 1000))
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			for ctx.Err() == nil && !isHeld() {
+				time.Sleep(time.Millisecond)
+			}
+			cancel()
+		}()
+		if talk.Flush(ctx) == nil {
+			t.Fatal("it was sent")
+		}
+	})
+}
+
+// expectEmptiedTunnels has send write a letter to a tunnel whose line it has cut.
+func expectEmptiedTunnels(t *testing.T, send func(p *post, cut func(), isHeld func() bool)) {
 	p, phone := newSealedPost(t), new(radio)
 	var conns sync.Map
+	var held atomic.Int64
 	phone.noUDP.Store(true)
 	p.client = newClient(t, func(cfg *lanternpost.Config) {
 		phone.attach(cfg)
@@ -49,13 +81,13 @@ func TestATunnelKeepsNothingOfALetterForADroppedKey(t *testing.T) {
 		cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dial(ctx, network, address)
 			if err == nil {
-				conn = &bufferingConn{Conn: conn, down: &phone.noTCP, closed: make(chan struct{})}
+				conn = &bufferingConn{Conn: conn, down: &phone.noTCP, held: &held, closed: make(chan struct{})}
 				conns.Store(conn, nil)
 			}
 			return conn, err
 		}
 	})
-	p.flushOffline(func() { phone.noTCP.Store(true) }, func() {})
+	send(p, func() { phone.noTCP.Store(true) }, func() bool { return held.Load() > 6000 })
 	emptied := 0
 	for each := range conns.Range {
 		if conn := each.(*bufferingConn); conn.holds.Load() {

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"lanternpost/internal/base/keys"
+	"lanternpost/internal/base/kv"
 	"lanternpost/internal/seal"
 )
 
@@ -22,6 +25,12 @@ func (r *mastheadRecord) fields(c *codec) {
 }
 
 func mastheadKey() key { return in(tableTokens).byte('m') }
+
+// HasMasthead reports whether a page of the first shard has it.
+func (p BackupPage) HasMasthead() bool {
+	key := mastheadKey()
+	return slices.ContainsFunc(p.Writes, func(row kv.Pair) bool { return bytes.Equal(row.Key, key) })
+}
 
 // Masthead returns the text and the serial of the one that was set last, or zeros.
 func (store *Store) Masthead(ctx context.Context) (text string, serial int64, _ error) {

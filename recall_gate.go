@@ -1,0 +1,90 @@
+package lanternpost
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternpost/internal/conversation"
+	"lanternpost/internal/message"
+	"lanternpost/internal/transport/udp"
+)
+
+// permitLife is how long datagrams leave on one look at a letter's permit. Twice that is less than the time for which the dropping of a key waits.
+const permitLife = conversation.RecallTime * 2 / 5
+
+// permitGate is a socket that sends nothing while it may be handed a sealed letter that must no longer leave.
+// A call asks its permit once a second and then recalls its letter, but in a program that was suspended the links may resume first.
+type permitGate struct {
+	udp.Socket
+	count atomic.Int64 // of the permits
+
+	mu      sync.Mutex
+	permits map[*line]*gatedPermit
+	opened  time.Time // when all were last found to hold
+}
+
+// permit is a [conversation.File.Permit].
+type permit func() (message.Address, error)
+
+type gatedPermit struct {
+	check permit
+	held  atomic.Pointer[time.Time]
+}
+
+func (p *gatedPermit) ask() (message.Address, error) {
+	now := time.Now()
+	inbox, err := p.check()
+	if err == nil {
+		p.held.Store(&now)
+	}
+	return inbox, err
+}
+
+// guard heeds a line's permit until release. The line asks through what it returns, so that the gate need not.
+func (g *permitGate) guard(l *line, check permit) permit {
+	gated := &gatedPermit{check: check}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.permits[l] = gated
+	g.count.Store(int64(len(g.permits)))
+	return gated.ask
+}
+
+func (g *permitGate) guards(l *line) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.permits[l] != nil
+}
+
+func (g *permitGate) release(l *line) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.permits, l)
+	g.count.Store(int64(len(g.permits)))
+}
+
+// Write implements udp.Socket. The links resend what is still wanted.
+func (g *permitGate) Write(batch []udp.Datagram) {
+	if g.count.Load() == 0 || g.isOpen() {
+		g.Socket.Write(batch)
+	}
+}
+
+func (g *permitGate) isOpen() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if now.Sub(g.opened) < permitLife {
+		return true
+	}
+	for _, gated := range g.permits {
+		if held := gated.held.Load(); held == nil || now.Sub(*held) < permitLife { // until it has held, nothing is written
+			continue
+		} else if _, err := gated.ask(); err != nil {
+			return false
+		}
+	}
+	g.opened = now
+	return true
+}
