@@ -20,7 +20,7 @@ The leaver now stays in until the roster changes, and the newcomer takes over it
 | S4. Stayers stay in as they take the roster. The leaver's *will* gives the newcomer its last known entry, its term and the rest of its lease. | A death stops the shard. |
 | Only a newcomer's first process takes a will, within 2 s, and beside a stayer that has stayed in and lacks nothing. | Commits are lost. |
 
-A machine gives its word without a replica, so nothing has to start before the move. It is sure only once its process has run for a lease.
+A machine gives its word without a replica, so nothing has to start before the move, though it [opens the folder first](bugs/slow-newcomer-misses-its-will.md). It is sure only once its process has run for a lease.
 A dead leaver's seat still moves by a pair. So does any seat while one of the four machines runs an earlier release, which shows in its reports, or in 0.75 s without a word. Such a release reads a warning as a move that changes nothing.
 
 ## Options

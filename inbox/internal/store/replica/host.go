@@ -128,6 +128,9 @@ func Start(c Config) (*Host, error) {
 	h := &Host{config: c, startedAt: time.Now(), seats: make([]seat, len(known.First)), saved: known}
 	h.known.Store(known)
 	h.prober.wanted = make(chan struct{}, 1)
+	for group := range h.seats {
+		h.seats[group].berth.wanted = make(chan struct{}, 1)
+	}
 	h.places[c.Self].Store(&c.Place)
 	if err = h.makeMesh(); err == nil {
 		h.announce(known.Chart)

@@ -21,7 +21,7 @@ const moveEvery, moveTime = 100 * time.Millisecond, 5 * time.Second
 const probeEvery = 10 * time.Millisecond
 
 // move asks a group's leader to give one machine's seat to another, if the roster is still of that version.
-// That other machine is asked first, and refuses until it has tried its disk.
+// That other machine is asked first, and refuses until it has tried its disk and made the folder.
 type move struct {
 	Group, From, To int
 	Version         uint64
@@ -58,6 +58,9 @@ func (h *Host) tryMove(m move, answer func(refusal string)) {
 	g := h.Group(m.Group)
 	if m.To == h.config.Self && !h.prober.hasPassed() {
 		answer("the new machine has yet to try its disk")
+		return
+	} else if m.To == h.config.Self && m.Group >= 0 && m.Group < len(h.seats) && !h.seats[m.Group].berth.isReady() {
+		answer("the new machine has yet to make the replica's folder")
 		return
 	} else if g == nil || m.To == h.config.Self {
 		answer("")

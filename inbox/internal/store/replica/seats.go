@@ -43,6 +43,7 @@ type seat struct {
 	group   atomic.Pointer[Group]
 	trouble atomic.Pointer[error] // why its folder can be neither opened nor erased
 	changed broadcast             // of group
+	berth   berth
 }
 
 func (h *Host) isSeated(group int) bool { return h.known.Load().roster(group).SeatOf(h.self()) != 0 }
@@ -52,7 +53,7 @@ func (h *Host) occupy(group int) error {
 	c, s := h.config, &h.seats[group]
 	if err := c.Files.RemoveAll(c.Files.PathJoin(c.Dir(group), erasedName)); err != nil {
 		return err
-	} else if _, err := c.Files.Stat(c.Files.PathJoin(c.Dir(group), embedded.ReplicaFolder)); errors.Is(err, fs.ErrNotExist) && !h.isSeated(group) {
+	} else if _, err := c.Files.Stat(c.Files.PathJoin(c.Dir(group), embedded.ReplicaFolder)); (errors.Is(err, fs.ErrNotExist) || s.berth.opened.Load() != nil) && !h.isSeated(group) {
 		return nil
 	}
 	g, err := startGroup(h, group)
@@ -67,20 +68,25 @@ func (h *Host) occupy(group int) error {
 
 // tendSeat follows a group's rosters until ctx ends.
 func (h *Host) tendSeat(ctx context.Context, group int) {
+	defer h.giveUpBerth(group)
 	for s := &h.seats[group]; ; {
 		changed, spent, again := h.Changed(), (<-chan struct{})(nil), (<-chan time.Time)(nil)
 		err := h.followRoster(group)
+		h.tendBerth(group)
 		if earlier := s.trouble.Swap(&err); err != nil {
 			if again = time.After(fullPause); earlier == nil || *earlier == nil {
 				h.config.Logger.Error("cannot begin or erase a replica", "shard", group+1, "error", err)
 			}
 		} else if g := s.group.Load(); g != nil {
 			changed, spent = nil, g.spent
+		} else if s.berth.opened.Load() != nil {
+			again = time.After(fullPause)
 		}
 		select {
 		case <-changed:
 		case <-spent:
 		case <-again:
+		case <-s.berth.wanted:
 		case <-ctx.Done():
 			return
 		}
