@@ -90,6 +90,7 @@ type line struct {
 	fadedAt  time.Time
 	movedAt  time.Time     // when a turn last ended, or else the first began
 	lastWait time.Duration // of that turn, in line and in the store
+	heldUpAt time.Time     // when one last took harmfulWait
 }
 
 type waiter struct {
@@ -163,7 +164,9 @@ func (l *line) leave(weight int64, asked time.Time, served bool) {
 	l.fade(time.Now())
 	if l.carry(-weight); served {
 		l.round += float64(weight)
-		l.movedAt, l.lastWait = l.fadedAt, l.fadedAt.Sub(asked)
+		if l.movedAt, l.lastWait = l.fadedAt, l.fadedAt.Sub(asked); l.lastWait >= harmfulWait {
+			l.heldUpAt = l.movedAt
+		}
 	}
 	l.call()
 }
@@ -181,6 +184,14 @@ func (l *line) lateness() (late time.Duration) {
 		}
 	}
 	return late
+}
+
+// holdsUp reports whether the shard has kept a session waiting for harmfulWait in the last round.
+func (l *line) holdsUp() bool {
+	late := l.lateness()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return late >= harmfulWait || time.Since(l.heldUpAt) < round
 }
 
 // All that follows is called with the lock held.

@@ -228,14 +228,14 @@ func (p *peers) othersLoad() (connections int) {
 	return connections
 }
 
-// othersRoomy returns a bit for each shard that another process leads with CPU to spare.
-func (p *peers) othersRoomy() (shards uint64) {
+// othersShards returns a bit for each shard that another process leads with CPU to spare, and for each that keeps another's sources waiting.
+func (p *peers) othersShards() (roomy, heldUp uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, other := range p.living() {
-		shards |= other.roomy
+		roomy, heldUp = roomy|other.roomy, heldUp|other.heldUp
 	}
-	return shards
+	return roomy, heldUp
 }
 
 func (p *peers) count() int {
@@ -246,7 +246,7 @@ func (p *peers) count() int {
 
 func (in *Inbox) presence() presence {
 	own := presence{name: in.peers.name, place: in.peers.place, load: in.seats.taken(), room: in.seats.max, doors: in.peers.own}
-	own.lateShards = in.transit.lines.lateShards()
+	own.lateShards, own.heldUp = in.transit.lines.lateShards(), in.transit.lines.heldUp()
 	for shard := range in.shards {
 		own.leads |= uint64(oneIf(in.leadsShard(shard))) << shard
 	}
@@ -262,7 +262,7 @@ func (in *Inbox) presence() presence {
 }
 
 func (in *Inbox) isSlow() bool {
-	return in.replicas != nil && (in.replicas.Slow() || in.replicas.Relieved())
+	return in.replicas != nil && (in.replicas.Slow() || in.replicas.Delayed() || in.replicas.Relieved())
 }
 
 func (in *Inbox) announce() {
@@ -293,7 +293,10 @@ func (in *Inbox) keepInTouch() {
 		}
 		in.peers.hasSpareCPU.Store(in.replicas != nil && load.Share(time.Now()) < fullMachine)
 		own := in.presence()
-		in.transit.lines.roomy.Store(own.roomy | in.peers.othersRoomy()&^own.leads)
+		roomy, heldUp := in.peers.othersShards()
+		if in.transit.lines.roomy.Store(own.roomy | roomy&^own.leads); in.replicas != nil {
+			in.replicas.NoteHeldUp(own.heldUp | heldUp)
+		}
 		if in.transit.lines.noteLeads(own.leads, in.peers.count(), own.load+in.peers.othersLoad()); own.room > 0 {
 			leaving := in.peers.plan(own, in.transit.lines.crowded(own.leads), in.quietPlaces()...)
 			leaving.urgent = in.isSlow()

@@ -142,3 +142,26 @@ func TestTheDefaultMemoryCoversTheConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestBehindASlowLineOnlySourcesThatWaitAreSentAway(t *testing.T) {
+	t.Parallel()
+	r, db := oneOfSeveral(t)
+	idle, waiting := r.rawHello(r.newState()), r.rawHello(r.newState())
+	defer idle.Close()
+	defer waiting.Close()
+	r.expect(idle, message.KindMark, message.KindWelcome)
+	r.expect(waiting, message.KindMark, message.KindWelcome)
+	r.eventually("both rest", func() bool { return r.sessionsThat(func(s *session) bool { return !s.saving }) == 2 })
+	db.Lock()
+	defer db.Unlock()
+	check(message.WriteFrames(waiting, messageFrame([]byte("text"))))
+	r.eventually("one waits", func() bool { return r.sessionsThat(func(s *session) bool { return s.saving }) == 1 })
+	moved := &r.metrics.refusals[message.ErrMoved]
+	if r.sendWaitingAway(); moved.Load() != 0 {
+		t.Fatal("it is sent away with nowhere to go")
+	}
+	r.onAnnounce(0, presence{name: "other", place: "other.test:1", load: 1 << 20, room: 1}.String())
+	if r.sendWaitingAway(); moved.Load() != 1 {
+		t.Errorf("%d have been sent away", moved.Load())
+	}
+}

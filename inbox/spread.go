@@ -20,24 +20,25 @@ const (
 
 // presence is what a process tells the others each round.
 type presence struct {
-	name  string // random, for each run
-	place string // the HOST:PORT by which exits reach it, or ""
-	load  int    // connections
-	room  int    // the most that it may have, and 0 if it takes none
-	leads uint64 // a bit for each shard
-	roomy uint64 // its leads, if it has replicas and CPU to spare
+	name   string // random, for each run
+	place  string // the HOST:PORT by which exits reach it, or ""
+	load   int    // connections
+	room   int    // the most that it may have, and 0 if it takes none
+	leads  uint64 // a bit for each shard
+	roomy  uint64 // its leads, if it has replicas and CPU to spare
+	heldUp uint64 // the shards that keep its sources waiting
 	doors
 	lateShards
 }
 
 // String returns a line to which a later version may add words.
 func (p presence) String() string {
-	return fmt.Sprintf("%s %d %d @%s %d @%s @%s %d %d %d", p.name, p.load, p.room, p.place, p.leads, p.api, p.reporters, p.late, p.seconds, p.roomy)
+	return fmt.Sprintf("%s %d %d @%s %d @%s @%s %d %d %d %d", p.name, p.load, p.room, p.place, p.leads, p.api, p.reporters, p.late, p.seconds, p.roomy, p.heldUp)
 }
 
 func parsePresence(text string) (p presence, ok bool) {
 	const required = 7 // words, since the seventh release has no more
-	if words, _ := fmt.Sscan(text, &p.name, &p.load, &p.room, &p.place, &p.leads, &p.api, &p.reporters, &p.late, &p.seconds, &p.roomy); words < required {
+	if words, _ := fmt.Sscan(text, &p.name, &p.load, &p.room, &p.place, &p.leads, &p.api, &p.reporters, &p.late, &p.seconds, &p.roomy, &p.heldUp); words < required {
 		return presence{}, false
 	}
 	for _, place := range []*string{&p.place, &p.api, &p.reporters} {

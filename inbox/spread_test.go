@@ -44,7 +44,7 @@ func TestProcessesComeToBeEquallyFullAndThenRest(t *testing.T) {
 }
 
 func FuzzPresence(f *testing.F) {
-	f.Add(presence{"name", "inbox.test:1", 3, 4, 5, 1, doors{"", "inbox.test:2"}, lateShards{6, 7}}.String() + " a later version's words")
+	f.Add(presence{"name", "inbox.test:1", 3, 4, 5, 1, 2, doors{"", "inbox.test:2"}, lateShards{6, 7}}.String() + " a later version's words")
 	f.Add(presence{name: "name"}.String())
 	f.Add("e 3 4\xab@inbox.test:1")
 	f.Fuzz(func(t *testing.T, text string) {

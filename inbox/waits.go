@@ -2,8 +2,12 @@ package inbox
 
 import "time"
 
-// longWait is the least that a status tells of.
-const longWait = time.Second
+const (
+	// longWait is the least that a status tells of.
+	longWait = time.Second
+	// harmfulWait is the least for which a slow machine soon loses its copies.
+	harmfulWait = 400 * time.Millisecond
+)
 
 // Waits names the shards that keep sources waiting for a second or more, as when the inbox is overloaded.
 type Waits struct {
@@ -30,6 +34,14 @@ func (all *lineSet) lateShards() (own lateShards) {
 
 func (l *lateShards) add(other lateShards) {
 	l.late, l.seconds = l.late|other.late, max(l.seconds, other.seconds)
+}
+
+// heldUp returns a bit for each shard that keeps this process's sources waiting.
+func (all *lineSet) heldUp() (shards uint64) {
+	for shard := range all.shards {
+		shards |= uint64(oneIf(all.shards[shard].holdsUp())) << shard
+	}
+	return shards
 }
 
 // waits has those of the other processes too, as they last announced them. It asks no shard, and is nil if none is late.

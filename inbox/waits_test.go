@@ -3,6 +3,8 @@ package inbox
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"lanternpost/internal/message"
 )
@@ -30,4 +32,17 @@ func TestTheStatusNamesAShardWhoseCallsWait(t *testing.T) {
 	if !named(7)() || r.peers.count() != 3 {
 		t.Errorf("with %d processes, another's waits show as %+v", r.peers.count(), r.waits())
 	}
+}
+
+func TestAProcessTellsOfAShardThatHasJustKeptASourceWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lines := newLines(2, 1<<20)
+		for shard, wait := range []time.Duration{harmfulWait / 2, harmfulWait} {
+			(&modelShard{rate: 1e9, delay: wait}).turn(t.Context(), &lines.shards[shard], 1, false)
+		}
+		told, _ := parsePresence(presence{name: "name", heldUp: lines.heldUp()}.String())
+		if time.Sleep(round); told.heldUp != 0b10 || lines.heldUp() != 0 {
+			t.Errorf("it tells of %b, and a round later of %b", told.heldUp, lines.heldUp())
+		}
+	})
 }

@@ -232,7 +232,7 @@ func (h *Host) tick(ctx context.Context) {
 		groups := h.opened()
 		h.noteBacklogs(groups)
 		h.noteProgress(groups, time.Now())
-		h.starvation.note(slices.ContainsFunc(groups, func(g *Group) bool { return g.status.Load().Lags }), time.Now())
+		h.starvation.note(laggingIn(groups), time.Now())
 		for _, g := range groups {
 			select {
 			case g.ticks <- struct{}{}:

@@ -18,7 +18,7 @@ func TestOnlyAMachineThatMostlyLagsIsStarvedAndThenForEverLonger(t *testing.T) {
 		t.Helper()
 		for i := range int(length / time.Second) {
 			now = now.Add(time.Second)
-			s.note(i%among < lagging, now)
+			s.note(uint64(min(1, max(0, lagging-i%among))), now)
 		}
 		if s.speed() != want {
 			t.Fatalf("its speed is %d, want %d", s.speed(), want)
@@ -27,7 +27,7 @@ func TestOnlyAMachineThatMostlyLagsIsStarvedAndThenForEverLonger(t *testing.T) {
 	pass(time.Hour, 2, 5, plan.Quick)
 	pass(2*laggingDebt, 1, 1, plan.Lagging)
 	pass(2*laggingDebt, 0, 1, plan.Quick)
-	s.note(true, now.Add(time.Hour)) // a pause
+	s.note(1, now.Add(time.Hour)) // a pause
 	now = now.Add(time.Hour)
 	pass(time.Second, 1, 1, plan.Quick)
 	for _, rest := range []time.Duration{firstRest, 2 * firstRest, 4 * firstRest} {
@@ -38,6 +38,27 @@ func TestOnlyAMachineThatMostlyLagsIsStarvedAndThenForEverLonger(t *testing.T) {
 	pass(2*longestRest, 0, 1, plan.Quick)
 	pass(starvedDebt, 1, 1, plan.Starved)
 	pass(firstRest, 0, 1, plan.Quick)
+}
+
+func TestAMachineThatKeepsSourcesWaitingIsStarvedWithinSeconds(t *testing.T) {
+	for name, c := range map[string]struct {
+		heldUp uint64
+		spell  time.Duration // in each ten seconds
+		want   plan.Speed
+	}{"harm": {0b10, 7 * time.Second, plan.Starved}, "another shard's waits": {0b01, 7 * time.Second, plan.Lagging}, "stalls": {0b10, 4 * time.Second, plan.Quick}} {
+		s := starvation{notedAt: time.Now()}
+		s.heldUp.Store(c.heldUp)
+		for passed := time.Duration(0); passed < 20*time.Second; passed += core.Tick {
+			var lags uint64
+			if passed%(10*time.Second) < c.spell {
+				lags = 0b10
+			}
+			s.note(lags, s.notedAt.Add(core.Tick))
+		}
+		if s.speed() != c.want {
+			t.Errorf("after %s its speed is %d, want %d", name, s.speed(), c.want)
+		}
+	}
 }
 
 func TestAMachineReportsItsSpeedOnceOneOfItsReplicasLags(t *testing.T) {

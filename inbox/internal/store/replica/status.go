@@ -167,6 +167,13 @@ func (h *Host) Slow() bool {
 	return slices.ContainsFunc(h.running(), func(g *Group) bool { return g.status.Load().Slow })
 }
 
+// Delayed reports whether this machine's own line holds up most of its replicas by a second or more.
+func (h *Host) Delayed() bool {
+	groups := h.running()
+	all := len(groups)
+	return 2*len(slices.DeleteFunc(groups, func(g *Group) bool { return !g.status.Load().Delayed })) > all
+}
+
 func (h *Host) foreignness(machine int) Problem {
 	return Problem{
 		What:   fmt.Sprintf("the replica on %s holds another store, which may have the only copy of saved messages", h.Address(machine)),

@@ -19,6 +19,8 @@ const (
 	steadilyTicks = 3 * second / 2
 	// quickAgain is the round trip of a link that is surely sound. It ends L2, unless writes still wait.
 	quickAgain = 3 * lately / 4
+	// delayedTicks outlasts the reports from before a delay that all three share.
+	delayedTicks = int(quickAgain/Tick) + 1
 )
 
 // lateness is a replica's own, in ticks.
@@ -28,6 +30,7 @@ type lateness struct {
 	idleFor       int    // with a leader, and no entry to commit
 	lastCommit    uint64 // at the last tick
 	oddFor        int    // found late by both peers
+	delayedFor    int    // with late links to both, whose own link is quick
 	wrongedFor    int    // with a late or broken link to its leader
 	resignedUntil int
 }
@@ -42,6 +45,7 @@ func (r *Replica) tickLateness() {
 	a, b := r.peers[0], r.peers[1]
 	countWhile(r.leader() == 0 || r.log.Commit < r.log.last() && r.log.Commit == r.lastCommit, &r.heldUpFor)
 	countWhile(r.isFoundLateBy(a) && r.isFoundLateBy(b), &r.oddFor)
+	countWhile(r.isDelayedTo(a) && r.isDelayedTo(b), &r.delayedFor)
 	countWhile(r.isInTheWayOf(a) || r.isInTheWayOf(b), &r.wrongedFor)
 	leader := r.leader()
 	countWhile(leader != 0 && r.log.Commit == r.log.last() && (leader == r.id || r.peer(leader).end.Index <= r.log.Commit), &r.idleFor)
@@ -65,6 +69,10 @@ func (r *Replica) tickLateness() {
 // isFoundLateBy reports whether a peer that could do without this replica has just said that it is late.
 func (r *Replica) isFoundLateBy(p *peer) bool {
 	return r.couldLead(p) && p.report.ThirdsSilence < lately && (p.told.Lags || !r.reaches(p, lately) || r.leads() && !r.reaches(p, lately/2))
+}
+
+func (r *Replica) isDelayedTo(p *peer) bool {
+	return p.greeted && r.now-p.heardAt <= freshTicks && !r.reaches(p, lately) && p.report.ThirdsSilence < quickAgain
 }
 
 // hasResigned is L3.

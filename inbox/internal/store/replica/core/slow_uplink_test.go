@@ -130,3 +130,23 @@ func TestSimulatedStormsWithSlowUplinks(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, []string{"write", "pair", "slow uplink"}, []string{"going back"}, (*storm).withMemories, (*storm).withSlowUplinks)
 }
+
+func TestOnlyTheMachineWithTheSlowLineFindsItselfDelayed(t *testing.T) {
+	t.Parallel()
+	inCalmWith(t, 20, func(s *sim, leader, a, _ *machine) {
+		slow, shared := pick(s, leader, a), s.chance(0.3)
+		s.load(100 * time.Millisecond)
+		s.pass(time.Second)
+		for _, m := range s.machines[:3] {
+			if m == slow || shared {
+				m.uplink = &uplink{latency: evenly(1200 * time.Millisecond)}
+			}
+		}
+		for began := s.now; s.now < began+5*time.Second; s.pass(Tick) {
+			for _, m := range s.machines[:3] {
+				is, should := m.replica.Status().Delayed, m == slow && !shared
+				s.expect(is == should || should && s.now < began+2*time.Second, fmt.Sprint("machine ", m.number, " is wrong about its line"))
+			}
+		}
+	})
+}

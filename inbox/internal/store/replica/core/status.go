@@ -56,6 +56,7 @@ type Status struct {
 	Lost     bool // all three are empty, and may not begin a store
 	Lags     bool // both peers wait much longer for it than for each other
 	Slow     bool // both peers have said so for some seconds
+	Delayed  bool // its round trips to both peers take a second, and theirs to each other do not
 	// Failure is why it has halted, or else why it cannot erase or send a snapshot.
 	Failure error
 }
@@ -83,7 +84,7 @@ func (r *Replica) Status() Status {
 	s := Status{Commit: r.log.Commit, Earlier: r.commits[0], LogBytes: r.log.bytes(), Stuck: r.stuck(), Slow: r.slowFor >= stuckTicks, Failure: r.state.failure}
 	s.Founders, s.Bound = r.log.Founders, r.holding().bound
 	s.Origin, s.Torn, s.Lost = r.log.Origin, r.torn(), !r.mayStand() && !r.isAhead() && r.counts() && r.view.Leader == 0 && r.peers[0].end.Index+r.peers[1].end.Index == 0
-	s.Lags = r.peers[0].told.Lags && r.peers[1].told.Lags
+	s.Lags, s.Delayed = r.peers[0].told.Lags && r.peers[1].told.Lags, r.delayedFor > delayedTicks
 	s.Unused, s.Held, s.Empty = r.unusedFounder(), r.isHeld(), r.halted == nil && r.isEmpty()
 	s.Partner, s.Roster, s.Moving, s.Erasable = r.partner(), r.log.Roster, r.moving(), r.erasable && r.halted == nil
 	s.Members[r.id-1] = Member{Phase: r.phase(), Applied: r.applied.Index, Free: r.free}
