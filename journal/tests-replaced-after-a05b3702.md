@@ -80,8 +80,8 @@ Another model, which had written none of those changes either, took the five tha
 | A fleet's `stop` waits for its port. | `TestAPeersPortIsFreeOnceItHasClosed` takes the port at once. It runs beside no other test, so no child holds the socket. |
 | No test showed snapshots from before the founding that come back without a boot. | The old expected failure is back, as `TestKnownBugSecondFounding`, and still fails. |
 | Nothing in CI timed a failover on real processes. | The step `failover` does, with the promised 3 s and 5 s, and the 20 s for erasing. |
-| CI's tests had free syncs, but for two. | The step `disk` runs the tests of backups, restores and growing on the disk. The others stay in memory, since 1,750 syncs at 35 ms are [a test's whole minute](chance-failures.md#after-34008f7b). The simulated disks play the power cuts. |
-| The test with 257 letters, and that with 32 restores, had lost their minute for the whole. | The step `disk` gives them that minute. The failover's test has it in `alone`. |
+| CI's tests had free syncs, but for two. | The step `disk` runs the tests of backups and growing on the disk. The others stay in memory, since 1,750 syncs at 35 ms are [a test's whole minute](chance-failures.md#after-34008f7b). The simulated disks play the power cuts. |
+| The test with 257 letters, and that with 32 restores, had lost their minute for the whole. | The step `disk` gives them that minute, in memory. On a shared disk the restores took 43 s of it. The failover's test has it in `alone`. |
 | Tests of conversations no longer crossed an epoch. | `TestAConversationGoesOnAcrossEpochs` crosses three. |
 | The black box did not check that new weights add at most a quarter. | It does, and a planted case fails. |
 
