@@ -13,15 +13,19 @@ Status: partly fixed
 **Second fix.** Where no link can be made, Linux swaps the two names in one step, so the old version keeps a hidden one. FAT can do that since Linux 6.0. We injected the refusal of links, and have not run it on FAT itself.
 The first draft left the old version under the temporary name, which is overwritten even after a failed sync, when the disk may name no other. `TestAFailedSyncWithoutHardLinksSparesTheEarlierSecret` holds that, and `TestAKillWithoutHardLinksLeavesTheEarlierSecretToBeOverwritten` was the expected failure.
 
-**Left.** A disk that can neither link nor swap still has that window, which `TestKnownBugKilledUpdateLeavesSecret` shows. There a rename frees the old blocks, so they could only be overwritten or moved aside before it.
-A kill would then leave the conversation blank or missing under its name, which every release takes for forgotten, and the next `send` would begin another. That loses more than the bug does.
-Android does not get the swap. Some phones are [reported](https://github.com/cooklang/cookcli/pull/353) to kill a program that makes that call, and we cannot test there.
+**Third fix.** On a Unix disk that can neither link nor swap, and on Android, a conversation is overwritten before it is replaced. Its successor is first synced under a known hidden name, and stands for the conversation once that has a zero for its first byte.
+Readers take no lock, and read again if that has changed meanwhile. The next update or `forget` finishes a succession that was cut short, or erases a successor that never stood.
 
-**The argument, checked** by a model that did not write it. It holds for overwriting first, but not for moving aside. If both versions are on the disk under known names before the old one moves, the next open can finish the renaming.
-Only an earlier release that ran just after such a kill would miss the conversation. But readers take no lock, so every update would also show a missing file to a running page or send, which takes that for `forget`. Each of them would have to look under the second name too, and that is left to try.
+| Option | Why not |
+| --- | --- |
+| Swap the names on Android too. | Some phones are [reported](https://github.com/cooklang/cookcli/pull/353) to kill a program that makes that call, and we cannot test there. |
+| Move the old version aside first. | Every update would show a missing file to each of the many callers that take that for `forget`. With overwriting, only the ledger's two readers have to know. |
+| Let the successor stand as soon as it exists. | After a kill it would hide another conversation that the user has put in that place. |
 
-**Test.** `TestASecretIsOverwrittenOnceItsSuccessorIsOnDiskAndNoSooner` failed before, with an injected kill.
+**Test.** `TestASecretIsOverwrittenOnceItsSuccessorIsOnDiskAndNoSooner`, and `TestNoFaultWithoutLinksLosesALedgerOrLeavesItsEarlierVersion`, which kills at each sync, write and rename. `TestAReaderNeverSeesALedgerBeingOverwritten` guards the readers. All inject the refusals, and none has run on FAT or a phone.
 
-**Cost.** One link and one removal in each update.
+**Cost.** One link and one removal in each update. On those disks a whole write takes five syncs in place of three, and after a kill in mid-write the file's own name is blank until the conversation is next used, so a copy of that file alone is then useless. Each read asks for the successor twice.
 
-**What a user can still meet.** On Android, and on a disk without hard links such as exFAT, a kill in mid-write can leave a conversation's earlier version in freed blocks, where `forget` cannot overwrite it. That includes FAT, except on Linux 6.0 or later. Lock a conversation from its start, or encrypt the disk.
+**Left.** The other secrets have readers that know nothing of successors, and a reporter's key must never be blank under its name, since people copy it by hand. `TestKnownBugKilledUpdateLeavesSecret` shows their window. Windows on FAT or exFAT has it for conversations too.
+
+**What a user can still meet.** On Android, and on a disk without hard links such as exFAT, a kill in mid-write can leave an earlier choice of entries, or the key that `reporter lock` replaces, in freed blocks. That includes FAT, except on Linux 6.0 or later. Lock a key from its start, or encrypt the disk.

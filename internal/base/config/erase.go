@@ -38,7 +38,8 @@ func EraseIf(ctx context.Context, path string, wanted func() bool) (erased bool,
 	if !wanted() {
 		return false, nil
 	}
-	err = errors.Join(wipeHidden(target, unfinished), wipe(target), wipeHidden(target, noteSuffix)) // a kill must not leave the file without its notes
+	_ = settleSuccession(target)                                                                                               // so that a kill leaves nothing half blank, and any failure comes again
+	err = errors.Join(wipeHidden(target, unfinished), wipe(successorOf(target)), wipe(target), wipeHidden(target, noteSuffix)) // a kill must not leave the file without its notes
 	unlock()
 	if path != target {
 		err = errors.Join(err, Remove(path))
@@ -56,6 +57,11 @@ func Erased(content []byte) bool {
 
 // IsBlank reports whether the file at path is one whose erasing a crash cut short.
 func IsBlank(path string) bool {
+	blank, _ := readSteadily(path, func(current string) (bool, error) { return isBlank(current), nil })
+	return blank
+}
+
+func isBlank(path string) bool {
 	content, err := readCurrent(path, maxFileBytes+1)
 	if info, _ := os.Stat(path); err == nil && len(content) > maxFileBytes && Erased(content) {
 		if info == nil || !info.Mode().IsRegular() || info.Size() > maxBlankBytes {

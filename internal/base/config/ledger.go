@@ -38,12 +38,23 @@ type Ledger struct {
 
 // ReadLedger reads only the head, which may have up to most bytes.
 func ReadLedger(path string, most int) (Ledger, error) {
+	l, err := readSteadily(path, func(current string) (Ledger, error) { return readLedger(current, most) })
+	l.path = path
+	return l, err
+}
+
+// readSteadily reads again if a ledger has changed meanwhile.
+func readSteadily[T any](path string, read func(current string) (T, error)) (T, error) {
 	for {
-		before, _ := os.Stat(path) // the reading says why it has failed
-		l, err := readLedger(path, most)
-		after, _ := os.Stat(path)
-		if before == nil && after == nil || os.SameFile(before, after) && (before.Size() == after.Size() || !after.Mode().IsRegular()) {
-			return l, err
+		current := currentOf(path)
+		before, _ := os.Stat(current) // the reading says why it has failed
+		content, err := read(current)
+		if currentOf(path) != current {
+			continue
+		}
+		after, _ := os.Stat(current)
+		if before == nil && after == nil && current == path || os.SameFile(before, after) && (before.Size() == after.Size() || !after.Mode().IsRegular()) {
+			return content, err
 		}
 	}
 }
@@ -117,7 +128,7 @@ func (l Ledger) HasBody() bool { return l.first > 0 }
 
 // ReadLedgerBody reads the body that the file has by now.
 func ReadLedgerBody(path string) ([]byte, error) {
-	content, err := ReadFile(path)
+	content, err := readSteadily(path, ReadFile)
 	if err != nil {
 		return nil, err
 	}
@@ -130,9 +141,15 @@ func ReadLedgerBody(path string) ([]byte, error) {
 	return body, nil
 }
 
-// LockUpdates keeps other updates of the file at path out, as UpdateSecret does. ctx can shorten the wait.
-func LockUpdates(ctx context.Context, path string) (unlock func(), _ error) {
-	return lockBriefly(ctx, path, updateLock)
+// LockUpdates keeps other updates of the file at path out, as UpdateSecret does, and settles one that was cut short. ctx can shorten the wait.
+func LockUpdates(ctx context.Context, path string) (unlock func(), err error) {
+	if unlock, err = lockBriefly(ctx, path, updateLock); err != nil {
+		return nil, err
+	} else if err := settleSuccession(path); err != nil {
+		unlock()
+		return nil, err
+	}
+	return unlock, nil
 }
 
 // CreateLedger fails with fs.ErrExist if there is a file. The caller holds LockUpdates, as for each change.
@@ -153,7 +170,7 @@ func (l Ledger) Replace(title string, body, head []byte) error {
 		at := int64(len(content))
 		content = append(content, headLine(head, at, at, at)...)
 	}
-	return placeSecret(l.path, content, replaceSecret)
+	return placeSecret(l.path, content, replacing(movesLedger))
 }
 
 // Append replaces only the head. It does nothing, and reports false, if it is time for Replace: the blanked heads are as

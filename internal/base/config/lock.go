@@ -149,15 +149,17 @@ func UpdateInPlace(ctx context.Context, path string, change func(old []byte) ([]
 	if old == nil {
 		return placeSecret(path, data, putSecret)
 	}
-	return placeSecret(path, data, replaceSecret)
+	return placeSecret(path, data, replacing(movesTemporary))
 }
 
-// replaceSecret is putSecret for a file that must be there. Its disk may just have gone, and left a mount point.
-func replaceSecret(temporary, target string) error {
-	if _, err := os.Stat(target); err != nil {
-		return err
+// replacing returns a move for a file that must be there. Its disk may just have gone, and left a mount point.
+func replacing(what moved) func(temporary, target string) error {
+	return func(temporary, target string) error {
+		if _, err := os.Stat(target); err != nil {
+			return err
+		}
+		return moveSecret(temporary, target, what)
 	}
-	return putSecret(temporary, target)
 }
 
 // UpdateLarge is like UpdateSecret, for a file that is no secret and is too large to hold in memory. It writes content

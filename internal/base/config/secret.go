@@ -36,7 +36,7 @@ func MoveSecret(from, path string) error {
 		return err
 	}
 	defer unlock()
-	return moveSecret(from, path, false)
+	return moveSecret(from, path, movesKnown)
 }
 
 // ReadSecret is ReadText for a secret that is seldom written, and only by WriteNew, UpdateSecret or MoveSecret.
@@ -55,9 +55,18 @@ func ReadSecret(path string) (string, error) {
 }
 
 // putSecret is MoveSecret for a file that nobody looks for after a crash.
-func putSecret(temporary, path string) error { return moveSecret(temporary, path, true) }
+func putSecret(temporary, path string) error { return moveSecret(temporary, path, movesTemporary) }
 
-func moveSecret(from, path string, isTemporary bool) error {
+// moved says what a move may do where no hard link can be made.
+type moved int
+
+const (
+	movesKnown     moved = iota // only rename, since the file is looked for after a crash
+	movesTemporary              // swap names
+	movesLedger                 // or else succeed, which only a ledger's readers can follow
+)
+
+func moveSecret(from, path string, what moved) error {
 	target, err := Target(path)
 	if err != nil {
 		return err
@@ -69,8 +78,15 @@ func moveSecret(from, path string, isTemporary bool) error {
 	defer earlier.Close()
 	// A second name lets the next update overwrite it, if this one does not get that far.
 	second := newUnfinished(target)
-	if os.Link(target, second) != nil && isTemporary && earlier != nil {
-		if err := swapThrough(second, from, target); err != nil {
+	if os.Link(target, second) != nil && what != movesKnown && earlier != nil {
+		// A swap must not leave the earlier one as from, which the caller overwrites even if the renaming has not reached the disk.
+		if err = os.Rename(from, second); err == nil && swapNames(second, target) != nil {
+			if info, _ := earlier.Stat(); what == movesLedger && info != nil && !hasMoreNames(info, 1) { // as a backup would be
+				return succeed(second, target)
+			}
+			err = os.Rename(second, target)
+		}
+		if err != nil {
 			return err
 		}
 	} else if err := os.Rename(from, target); err != nil {
@@ -83,15 +99,6 @@ func moveSecret(from, path string, isTemporary bool) error {
 		return fmt.Errorf("%w%.0w", err, ErrTookEffect)
 	}
 	return nil
-}
-
-// swapThrough renames from to target. Where the disk can swap two names, the file that was there is left as second.
-// It must not be left as from, which the caller overwrites even if the renaming has not reached the disk.
-func swapThrough(second, from, target string) error {
-	if err := os.Rename(from, second); err != nil || swapNames(second, target) == nil {
-		return err
-	}
-	return os.Rename(second, target)
 }
 
 func overwriteNameless(file *os.File) error {
