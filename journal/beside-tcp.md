@@ -70,6 +70,8 @@ That leave now ends at a round trip of 8 s. The two cases carry 2.6 to 2.9 Mbit/
 So the script still fails on many runs, and so few runs show no gain. Two bad runs were traced. Behind 20 ms, a TCP with no distance refills the buffer at once, and the link lost a fifth of its packets at any rate. None of the controller's new rules acted there.
 Behind 1 s, the link's state began afresh when the queue was already half full. It took TCP's queue for distance, and each dip of it for TCP's end.
 
+Three later runs behind 1 s were traced at the entry. In the worst, a pause in the growth of TCP's first queue passed for 109 ms of distance. The queue then outgrew the margin for a foreign one while something other than the link held the circuit back, so the link backed off from a tenth of its share, and took 25 s to recover. No rule was tried for that.
+
 ## What failed
 
 - **Letting the node answer a policer.** It hears one loss of each peer in a second, and learnt 2% as random. Hearing all of them made that worse. A threshold of one loss gave TCP 0.6, but halved goodput on a line that loses 3% at random.

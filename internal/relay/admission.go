@@ -60,7 +60,7 @@ func (r *Relay) overloaded() bool { return r.endpoint.Overloaded() || r.full() |
 // cell of bulk each way for a circuit, which is part of its cost, and the ends resend the rest.
 func (r *Relay) outOfCells() bool {
 	cells := &r.endpoint.Cells // what streams may always hold is part of their cost
-	return cells.InUse() > cells.Limit+cells.Loan+r.streams*cell.Reserve
+	return cells.InUse() > cells.Limit+r.lentCells+r.streams*cell.Reserve
 }
 
 // standing is what a build is for.

@@ -11,7 +11,7 @@ func (r *Relay) lentPlaces() int64 { return max(r.lentForBuffers(), r.lentForCel
 
 func (r *Relay) lentForBuffers() int64 { return int64(r.readBuffers.debt()) * exitCost / leastBuffers }
 
-func (r *Relay) lentForCells() int64 { return int64(r.endpoint.Cells.Loan) * cell.Footprint }
+func (r *Relay) lentForCells() int64 { return int64(r.lentCells) * cell.Footprint }
 
 // lendable returns what downloads may still borrow for their buffers, until so many quarters of the places are taken or lent.
 func (r *Relay) lendable(quarters int64) int {
@@ -19,15 +19,16 @@ func (r *Relay) lendable(quarters int64) int {
 }
 
 // lendCells makes up for the cells that are stranded with silent clients, as far as small windows miss them. It leaves
-// the last quarter of the places.
-func (r *Relay) lendCells(stranded int) {
+// the last quarter of the places. Each circuit's own place has paid for its first few.
+func (r *Relay) lendCells(stranded, paid int) {
 	cells := &r.endpoint.Cells
+	missed := max(min(stranded, cells.InUse()-cells.Limit*3/8), 0)
 	lendable := int((r.part*3/4 - r.heldBytes()) / cell.Footprint)
-	r.stranded, cells.Loan = stranded, max(min(stranded, cells.InUse()-cells.Limit*3/8, max(lendable, cells.Loan)), 0)
+	r.lentCells = min(max(missed-paid, 0), max(lendable, r.lentCells))
+	r.stranded, cells.Loan = stranded, r.lentCells+min(paid, missed)
 }
 
-// clogged reports whether so many cells are stranded that more plain downloads could leave the open circuits too few.
-// Streams mostly chat, which the least window serves well, so they are still admitted.
+// clogged reports whether so many cells are stranded that new circuits could leave the open ones too few.
 func (r *Relay) clogged() bool {
 	cells := &r.endpoint.Cells
 	return r.stranded-cells.Loan > cells.Limit*9/16

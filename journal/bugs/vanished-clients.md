@@ -15,16 +15,20 @@ Leaving more did not help the script by itself, and neither did larger TCP buffe
 It now leaves at once (`TestAShortCellWaitsOnlyIfAWriteCanFillIt`), and the script takes 6 s. With the larger share, a megabyte after 120 clients takes 2 s where it took 15 (`TestALatecomerKeepsItsWindowAfterMoreHaveVanished`).
 
 **After 200, it still took 14 s.** The exit's cells were spent, while two thirds of its memory for circuits lay unused. An open circuit comes before a new one, so the cells that silent clients have stranded now take the places of circuits that have not come, up to three quarters of all places. Only windows of up to 32 get that loan, or each later client would strand more.
-When the loan is spent and stranded cells pass nine sixteenths of the budget, the exit refuses new plain circuits as overloaded. It still admits streams, which mostly chat.
+When the loan is spent and stranded cells pass nine sixteenths of the budget, circuits that begin then leave an eighth of the cells to the earlier ones.
 
 | In the simulator, at 64 MiB | A megabyte before | Now |
 | --- | --- | --- |
 | A newcomer after 200 have vanished (`TestAnExitMakesUpForTheCellsOfClientsThatHaveVanished`) | 13 s | 1.5 s |
-| An open circuit, after clients have come and vanished until one is refused (`TestAnExitRefusesNewDownloadsBeforeVanishedOnesSlowItsOpenOnes`) | None was refused. | 1.5 s |
+| An earlier circuit, after 350 have come and vanished (`TestClientsThatComeAndVanishSlowNoEarlierCircuit`) | 14 s | 2.2 to 3.2 s |
+| A newcomer after those 350 | 15 s | 11 to 14 s |
 
-The price is that such an exit admits fewer circuits for up to eight minutes, and at worst no plain ones.
+On real processes with no distance, 220 downloads vanished from an exit with a `memory` of 96 MiB. A newcomer's 500 kB then took 2.0 to 4.3 s before, and 0.9 to 1.3 s now, in one run each. The exit's heap was 30 MiB either way.
+The price is that such an exit admits fewer circuits for up to eight minutes.
 
-**Still open.** If 500 circuits are open already and 200 of them vanish in mid-download, the exit has no places to lend and nobody to refuse. A megabyte then takes 14 s (`TestKnownBugVanishedClients`), until their eight minutes are over. Streams that come and vanish in mid-download could do the same, since they are not refused. Nothing ends or is lost, and the exit keeps to its memory.
+At first it refused new plain circuits in place of giving them small windows. That kept the earlier circuit at 1.5 s, but an exit of 64 MiB then turned everyone away after 120 had vanished, where it had only been slow. Holding latecomers back from seven sixteenths on made the real newcomer take 9.7 s.
+
+**Still open.** If 500 circuits are open already and 200 of them vanish in mid-download, the exit has no places to lend and nobody to refuse. A megabyte then takes 14 s (`TestKnownBugVanishedClients`), until their eight minutes are over. A newcomer is as slow after 350 have come and vanished. Nothing ends or is lost, and the exit keeps to its memory.
 
 **The script fails on a busy machine.** It missed its 20 s in three runs of three while the load on 32 cores rose to about 100, and took 6 to 8 s at a load of 35. The exit held 10.9 MB of cells either way, which leaves a newcomer its 32, so this is not the fall to four.
 10 MB are about 280 such windows, and the script fails once each takes over 70 ms. Whether waits for a core or late acknowledgements made them that slow was not separated.
@@ -33,7 +37,7 @@ The price is that such an exit admits fewer circuits for up to eight minutes, an
 An exit with 64 MiB for its process has cells for about 13 in each of the 680 circuits that it admits. It can give everyone that little from the start, which is slow on every day, or more to those who come first, which is slow after such a day. Another taper only moves the number of clients that it takes.
 Two were tried in the simulator. Windows of a 96th of the free cells took 4.3 s for a megabyte after 120 clients, and 9.6 s after 200.
 A 160th, with a third of the cells for large windows, took 3.3 s and 4.9 s. That just passes the test, but it slows every busy exit and the case of 120, and fails again with more clients. Neither was kept.
-Refusing streams too was rejected: it would shut chat out for eight minutes, and four cells serve chat well. Keeping 32 cells for every circuit from the start would cure it, and leave an exit a third of its circuits on every day.
+Reporting an overload was rejected: it would shut chat out for eight minutes, and four cells serve chat well. Keeping 32 cells for every circuit from the start would cure it, and leave an exit a third of its circuits on every day.
 
 **Cost.** An exit's large windows share half as much memory. The sizes here are the process's, and a relay's `memory` is half as much again, since it [covers an exit's sockets](relay-passes-memory.md) too.
 

@@ -1,13 +1,11 @@
 package circuittest
 
 import (
-	"errors"
 	"io"
 	"net"
 	"testing"
 	"time"
 
-	"lanternpost/internal/base/reason"
 	"lanternpost/internal/circuit/client"
 	"lanternpost/internal/circuit/onion"
 	"lanternpost/internal/testkit"
@@ -84,7 +82,7 @@ func (d downloader) fetch(size int64) error {
 	return err
 }
 
-// vanish cuts the client off in mid-download, unless the exit refuses it.
+// vanish cuts the client off in mid-download.
 func (d downloader) vanish() error {
 	err := d.fetch(20_000)
 	d.line.Set(netem.Settings{Mbit: 200, CutIn: true, CutOut: true})
@@ -141,19 +139,13 @@ func TestAnExitMakesUpForTheCellsOfClientsThatHaveVanished(t *testing.T) {
 	})
 }
 
-func TestAnExitRefusesNewDownloadsBeforeVanishedOnesSlowItsOpenOnes(t *testing.T) {
+func TestClientsThatComeAndVanishSlowNoEarlierCircuit(t *testing.T) {
 	t.Parallel()
 	Simulate(t, smallExit(), func(t *testing.T, n *Network) {
 		address := n.hostEndless()
 		open := n.newDownloader(t, address)
-		var err error
-		for gone := 0; err == nil; gone++ {
-			if err = n.newDownloader(t, address).vanish(); gone == 400 {
-				t.Fatal("none was refused")
-			}
-		}
-		if !errors.Is(err, reason.Overloaded) {
-			t.Errorf("a newcomer was told: %v", err)
+		for range 350 {
+			testkit.Must(0, n.newDownloader(t, address).vanish())
 		}
 		if open.timeMegabyte(t, n) > 5*time.Second {
 			t.Error("the open circuit is slow")
@@ -163,8 +155,8 @@ func TestAnExitRefusesNewDownloadsBeforeVanishedOnesSlowItsOpenOnes(t *testing.T
 		}
 		s, _ := n.newSession()
 		echo(t, connect(t, s, n.Host(echoStream)), 300, nil)
-		time.Sleep(onion.Hold)
-		if n.newDownloader(t, address).timeMegabyte(t, n) > 5*time.Second {
+		n.newDownloader(t, address).timeMegabyte(t, n) // which is slow, and not refused
+		if time.Sleep(onion.Hold); n.newDownloader(t, address).timeMegabyte(t, n) > 5*time.Second {
 			t.Error("the exit has not recovered")
 		}
 	})

@@ -24,6 +24,9 @@ func (s *Stream) sendAllowance() int {
 	if s.Answers {
 		usual = min(usual, max(cells.AllowanceAbove(cells.Limit*3/8), modestWindow))
 	}
+	if s.Late {
+		usual = min(usual, cells.AllowanceAbove(cells.Limit/8-cells.Loan))
+	}
 	return max(usual, s.wideAllowance(int(int32(s.send.first-s.send.earnsFrom)), s.send.segments.Len()))
 }
 
