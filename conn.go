@@ -16,8 +16,8 @@ import (
 )
 
 // Conn is one byte stream to a destination, on a circuit of its own. Its bytes
-// arrive once and in order while the exit lives. Middles and entries may fail, as long as one of
-// the user's entries or their stand-ins is left. The exit can read them, so use TLS on top.
+// arrive once and in order while the exit lives, whatever happens to the entry and
+// the middles, unless the first entry and all eight stand-ins die. The exit can read them, so use TLS on top.
 //
 // Write is no receipt: it returns once the bytes are queued. For receipts, use a [Stream].
 type Conn struct {

@@ -3,6 +3,7 @@
 **Problem.** A model listed where the documents of 67f89e29 contradicted each other (X), and where they promised less than those of 81d37841 (V). [The same was done](promises-settled.md) a release earlier.
 
 **Rule.** The stronger statement is the promise. **Mended** means that the system now keeps it. **Stated** means that no program could, so the exception stands beside the promise and where the user chooses. **Listed** means that a cure may exist but is not built: the promise stands, with a link to an open bug that has an expected failure. **Corrected** means that one text was simply wrong.
+A first draft wrote each open bug into its promise as an exception. That weakened the promises again, and was undone.
 
 ## Contradictions
 
@@ -14,19 +15,19 @@
 | X4 | An abandoned call changes nothing, unless a proxy delivers it late. | **Mended** for calls with a deadline, and [**stated**](bugs/closed-call-takes-effect.md) for cancelled ones. |
 | X5 | A store never opens with less than it saved. | A copy by `cp -r` is **mended**, and so is a dropped write beside a second disk. A lone disk that lies is [**stated**](bugs/dropped-write-looks-torn.md), and snapshots are [**listed**](bugs/every-copy-is-gone.md). |
 | X6 | Any one machine can fail, but "stop no machine" during a move. | [**Mended**](bugs/move-turns-a-loss-into-a-wait.md): that needs no operator. The wait for a copy to fill is stated on the page of moves, and [**listed**](bugs/replicas-wait.md). |
-| X7 | A path serves for 12 minutes, but an exit can keep a stream. | **Stated** for a full next exit, since leaving would drop an open circuit. A trickled long message is [**listed**](bugs/steering-remains.md). Its cure is to resume long messages as files do, which changes the protocol and was not tried. |
+| X7 | A path serves for 12 minutes, but an exit can keep a stream. | [**Listed.**](bugs/steering-remains.md) To leave while the next exit is full would drop an open circuit. The cure for a trickled message is to resume long messages as files do, which changes the protocol and was not tried. |
 | X8 | A token has only its rights, but deleted colleagues' older tips. | [**Mended**](bugs/token-too-wide.md). A token for all streams has that right, which the reporters' manual now says. |
-| X9 | Bytes arrive whatever happens to entries and middles. | **Stated** for a user whose entries have all died, at `Conn` and in three pages. [Small networks](bugs/entries-run-out.md) and [early dials](bugs/early-dial-is-reset.md) are **listed**. |
+| X9 | Bytes arrive whatever happens to entries and middles. | **Stated** for a user whose entries have all died, at `Conn` as in the promises. [Small networks](bugs/entries-run-out.md) and [early dials](bugs/early-dial-is-reset.md) are **listed**. |
 | X10 | A dead exit's connection hangs for five minutes, or for eight. | **Corrected** to five, or eight if it was idle. A shorter wait would end circuits that are owed five minutes, or wake an idle phone more often. |
 | X11 | Transfers share their line with TCP, but 41 of 300 replays failed. | [**Mended**](beside-tcp.md) in the replay. The kernel's own TCP still wins in some runs, which is [**listed**](bugs/waits-under-overload.md), and now has an expected failure. |
 | X12 | Programs of all ages share a network, but the first four releases' sources are refused. | **Stated** beside the promise. Their data opens whole after an upgrade, and no code is kept for old programs alone. |
 | X13 | A death costs 3 s and a zone 5 s, or else 7 s. | The 3 s and 5 s are the promise again, and `bench/blackbox/failover.sh` times them. The 7 s after a slow spell are [**listed**](bugs/replicas-wait.md), with a new expected failure. |
 | X14 | 64 new streams a minute are free, and 500 an hour. | **Corrected.** They are two allowances, and a stream is free while both last. |
 | X15 | A file that is sent on is stored once in each shard, or once for each call. | **Corrected** to the second, which is what the code does. A shard does not know that another's file is one that it has. |
-| X16 | Stored times are no finer than `time_step`. | **Stated** with all three exceptions, at the promise and by a link at the setting. The file system dates its own files. The rest is [**listed**](bugs/stolen-keys.md). |
-| X17 | `retention` counts only running time, and deletes on time. | **Stated** at the promise and the setting. Time switched off [looks like a wrong clock](bugs/retention-late.md). |
-| X18 | No client takes an exit past its memory. | [**Listed**](bugs/relay-passes-memory.md) under 64 MiB, and **stated** outside Linux, at the promise and the setting. |
-| X19 | A dead entry costs 2 s, or 12 s on a path that sheds. | **Stated.** A node that is short of CPU is as silent as a dead one, and moving its users would add to the load. |
+| X16 | Stored times are no finer than `time_step`. | [**Listed.**](bugs/stolen-keys.md) The setting links to all that tells more. |
+| X17 | `retention` counts only running time, and deletes on time. | **Stated** at the promise and the setting. Time switched off looks like a wrong clock. Other lateness is [**listed**](bugs/retention-late.md). |
+| X18 | No client takes an exit past its memory. | [**Listed,**](bugs/relay-passes-memory.md) at the promise and the setting. |
+| X19 | A dead entry costs 2 s, or 12 s on a path that sheds. | [**Listed.**](bugs/waits-under-overload.md) An entry that is short of CPU is as silent as a dead one, and moving its users would add to the load. |
 | X20 | Weights come from no relay's claim, but a claim lowers one. | **Corrected.** The README says that a relay's word can only lower its weight. A test network without witnesses was already stated. |
 | X21 | `send` takes 4 MiB, or 64 KiB less if it is sealed. | **Corrected** in the sources' manual. |
 | X22 | `shards` defaults to 24, or to two for each peer. | **Corrected.** `init` writes 24. Settings without the line keep their meaning, since their stores depend on it. |

@@ -12,6 +12,8 @@ A gateway that is short of CPU and has a socket of 100 packets can keep new stre
 [Beside TCP](../beside-tcp.md), none of 300 replays fails now, and 2 of 189 at three times a bottleneck's load, both narrowly and behind a policer. There an exit's TCP resends as much as it is given, or 40 slow links together lose a tenth of their packets.
 On real processes with no distance between them, a download still gets under a third of a fair share in some runs of `bench/networks/beside-tcp.sh`, behind a buffer of 20 ms or of 1 s. `bench/bugs/beside-tcp.sh` plays those cases as an expected failure.
 
+An entry that has said that it is short of CPU gets up to 10 s more to answer, so its death costs more than the promised 2 s. That was 4.2 s in `TestKnownBugABusyEntrysDeathIsFoundLate`.
+
 **Does it break a promise?** Yes: that a bottleneck only slows the senders, and that transfers share a line with TCP. Nothing is lost.
 
 **Why it stays.** Each remaining case needs a rule of its own, and those that we tried cost more elsewhere than they gained.
