@@ -31,6 +31,7 @@ type machine struct {
 	launched *launcher.Machine
 	observer *observer // only on the first
 	programs []*fault.Process
+	apps     []*fault.Host
 }
 
 // boot starts all but the clients. A record that exists already means that the power was cut.
@@ -91,7 +92,11 @@ func (m *machine) play(start time.Time) error {
 		}
 		m.programs = append(m.programs, programs)
 	}
-	err := plan.Storm(m.index, storm)
+	calmApps, err := m.startApps(inboxes[0], until)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(plan.Storm(m.index, storm), calmApps())
 	if err != nil || plan.Once {
 		time.Sleep(calm)
 		return errors.Join(err, os.WriteFile(plan.OverFile(), nil, 0o600))
@@ -105,6 +110,9 @@ func (m *machine) play(start time.Time) error {
 func (m *machine) endClients() {
 	for _, h := range lab.With(m.hosts, lab.Source) {
 		h.Kill()
+	}
+	for _, app := range m.apps {
+		app.Kill()
 	}
 	for _, programs := range m.programs {
 		programs.End(syscall.SIGKILL)

@@ -52,6 +52,9 @@ func (c checkCommand) Run() error {
 	if verdict.Counts["messages saved and read"] == 0 || verdict.Counts["connections clean"]+verdict.Counts[check.Searches] == 0 {
 		return errors.New("nothing got through, so the record proves nothing")
 	}
+	if verdict.Counts[check.Apps] > 0 && verdict.Counts[check.AppParts] == 0 {
+		return errors.New("no app's letter got through, so the record proves nothing of apps")
+	}
 	if verdict.Counts[check.Searches] > 0 && verdict.Counts[check.Probes] == 0 {
 		return errors.New("no write to every shard succeeded, so the record times no failover")
 	}
@@ -59,10 +62,11 @@ func (c checkCommand) Run() error {
 	return nil
 }
 
-// act is what a client host's process does: one of Sources and Programs.
+// act is what a client host's process does: one of Sources, App and Programs.
 type act struct {
 	Record, Host string
 	Sources      *actor.Sources
+	App          *actor.App
 	Programs     *actor.Programs
 }
 
@@ -87,6 +91,8 @@ func (c actCommand) Run() error {
 	}
 	if a.Sources != nil {
 		return a.Sources.Run(context.Background(), log.For(a.Host))
+	} else if a.App != nil {
+		return a.App.Run(context.Background(), log.For(a.Host))
 	}
 	a.Programs.Run(context.Background(), log.For(a.Host))
 	return nil

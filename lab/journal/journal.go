@@ -54,6 +54,20 @@ const (
 	Withdrawn Kind = "withdrawn" // a reply came without its body, which the service had deleted
 	Corrupt   Kind = "corrupt"   // either end got other content than its tag stands for
 
+	// Of an app on a conversation, whose ID is the Stream. Key is a letter's key, or a reply's ID.
+	Written     Kind = "written"      // a text, or a file with a Name, is about to be given. Text is Directly for a Send
+	Queued      Kind = "queued"       // Name is the letter's ID
+	Cancelling  Kind = "cancelling"   // the letter with the ID in Name
+	Flushed     Kind = "flushed"      // a Flush that was called at Began has succeeded
+	Delivered   Kind = "delivered"    // a Send has succeeded
+	PartSaved   Kind = "part-saved"   // of the letter with the ID in Name: its text with a Number, or the file that Text names
+	Handed      Kind = "handed"       // a reply, as a new one
+	HandedAgain Kind = "handed-again" // as one that the app has had
+	Stored      Kind = "stored"       // the app has it on disk
+	Emptied     Kind = "emptied"      // the load is over, and the outbox is empty
+	AppFailed   Kind = "app-failed"   // Text is an error that no fault explains
+	AppStruck   Kind = "app-struck"   // Text is the fault, and there is no Stream
+
 	// Of a source's circuit. Text is why it ended.
 	Built    Kind = "built"  // Number is its epoch, Began when it was dialled
 	Closed   Kind = "closed" // Span is how long its exit had been silent
@@ -87,6 +101,9 @@ const (
 	Current  Kind = "current"
 	Archived Kind = "archived"
 )
+
+// Directly is the Text of a Written event whose letter passes no outbox.
+const Directly = "directly"
 
 // AndDeleted is the Text of an Acknowledged event whose call also deleted the messages.
 const AndDeleted = "and deleted"

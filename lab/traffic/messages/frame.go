@@ -35,7 +35,8 @@ func (f Frame) content(size int) (start []byte, rest cipher.Stream) {
 	return seed[:FrameBytes], cipher.NewCTR(key, zeros[:aes.BlockSize])
 }
 
-func (f Frame) body(size int) []byte { return f.bodyIn(nil, size) }
+// Body returns the frame, and size bytes that follow from it.
+func (f Frame) Body(size int) []byte { return f.bodyIn(nil, size) }
 
 // bodyIn uses room if that is large enough.
 func (f Frame) bodyIn(room []byte, size int) []byte {
@@ -49,7 +50,7 @@ func (f Frame) bodyIn(room []byte, size int) []byte {
 
 // Answer returns the reply that a message asks for, to be posted at a time from zero.
 func (f Frame) Answer(at time.Duration) []byte {
-	return Frame{f.Tag, isReply, max(at, 0)}.body(int(f.ReplyBytes))
+	return Frame{f.Tag, isReply, max(at, 0)}.Body(int(f.ReplyBytes))
 }
 
 var (

@@ -50,7 +50,7 @@ func (s *sender) upload(ctx context.Context) error {
 func (s *sender) attach(ctx context.Context, number uint32) error {
 	tag := journal.Tag{Stream: s.mark.ID, Reply: number}
 	spread := rand.New(rand.NewPCG(uint64(tag.Stream), uint64(tag.Reply))).NormFloat64()
-	name, body := filePrefix+strconv.Itoa(int(tag.Reply)), Frame{Tag: tag}.body(int(float64(s.schedule.FileBytes)*math.Exp(min(spread, 3))))
+	name, body := filePrefix+strconv.Itoa(int(tag.Reply)), Frame{Tag: tag}.Body(int(float64(s.schedule.FileBytes)*math.Exp(min(spread, 3))))
 	e := journal.Event{Kind: journal.Sent, Stream: s.stream.ID(), Name: name, Digest: journal.Digest(body)}
 	s.Note(e)
 	_, err := s.stream.Attach(ctx, lanternpost.Attachment{Name: name, ResumeKey: name, Content: bytes.NewReader(body), Size: int64(len(body))})

@@ -85,6 +85,7 @@ func Record(events []journal.Event) Verdict {
 	for _, e := range present {
 		v.broke(Incomplete, e, "its machine's record is missing, or stops early")
 	}
+	events = v.apps(events)
 	v.messages(events)
 	v.ids(events)
 	v.holds(events)

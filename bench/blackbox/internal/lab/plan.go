@@ -72,6 +72,7 @@ type Conditions struct {
 	Clocks  bool        `help:"Add steps of the clock. The program must come from build-with-clock.sh."`
 	Meddle  bool        `help:"Replay, hold, garble and cut what sources send to inboxes, as a hostile exit could." xor:"front"`
 	HangUps bool        `help:"Hang up on every connection to an inbox, after a random number of bytes." xor:"front"`
+	Apps    int         `placeholder:"N" help:"Add so many conversations with the first inbox, each used by two programs that are killed and paused every few seconds."`
 	Trunk   int         `placeholder:"MBIT" help:"Put all clients behind one line of this rate."`
 	Memory  config.Size `placeholder:"SIZE" help:"Every relay's memory setting."`
 
