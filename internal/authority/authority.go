@@ -73,6 +73,7 @@ type authority struct {
 	started      time.Time
 	booted       time.Time // the machine, or zero if that is unknown
 	machineClock func() time.Time
+	jumps        jumps
 	// unusedKey is the path of unusedKeyFile.
 	unusedKey string
 	notes     epochNotes
@@ -208,7 +209,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks) error {
 	group.Go(func() error { return a.serve(ctx, listener, hooks.Routes) })
 	collectPrekeys := func(ctx context.Context) { a.collectPrekeys(ctx, charter.destinationDialer(hooks.Dial)) }
 	followReloads := func(ctx context.Context) { a.followReloads(ctx, cfg, hooks) }
-	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, followReloads, a.agree, a.upkeep, a.surveyor.reach, a.surveyor.takeDetours, a.surveyor.drill, a.surveyor.tryCircuits} {
+	for _, loop := range []func(context.Context){a.log.Run, collectPrekeys, followReloads, a.agree, a.upkeep, a.watchJumps, a.surveyor.reach, a.surveyor.takeDetours, a.surveyor.drill, a.surveyor.tryCircuits} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

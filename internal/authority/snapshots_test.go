@@ -32,6 +32,20 @@ func TestMachinesThatAllBootFromFreshSnapshotsSignNoNumberTwice(t *testing.T) {
 	n.audit()
 }
 
+// Machines that go back with their memory see only that.
+func TestAuthoritiesWhoseClocksJumpOverAVoteSkipWhatTheyMayHaveSigned(t *testing.T) {
+	n := startNetwork(t, 4)
+	n.allPass(0)
+	n.skip(time.Minute)
+	for _, m := range n.members {
+		n.says(m, "its clock has jumped")
+	}
+	last := n.members[0].epoch()
+	n.skip(10 * time.Minute)
+	n.allPass(last + uint64(time.Minute/testEpoch))
+	n.audit()
+}
+
 func TestOperatorsEndTheWaitAfterAPowerCut(t *testing.T) {
 	n := startNetwork(t, 4)
 	n.allPass(0)

@@ -81,8 +81,14 @@ Likewise the file that lets a key found a network counts only until the next boo
 
 **Its cost.** If more than f authorities are down while a vote is due, and reboot, the next consensus comes an epoch and a quarter after the boot, and at least an epoch, or five minutes, late. The old one serves meanwhile, and `authority resume` ends the wait. A founding after a reboot needs that command too. Only Linux is asked when it booted.
 
+**Fifth fix.** A machine that goes back with its memory does not boot, but its clock is then set forward over what it has forgotten. So a jump of five seconds or more against the clock that only counts is now treated as a boot (`TestAuthoritiesWhoseClocksJumpOverAVoteSkipWhatTheyMayHaveSigned`).
+It has the same cost, if more than f authorities' clocks jump over a vote, as when their machines are suspended. No real virtual machine was put back.
+
+**Tried, and not kept.** Some hypervisors move both clocks on, and the return then looks like any pause or restart of the process. So we had every authority wait that had started since a vote was due. Twelve of the authorities' tests then timed out, among them `TestEpochsGoOnWithOneAuthority` and `TestAgreementResumesAfterAQuorumIsLost`.
+Each restart across a vote became an outage of that authority for two epochs or five minutes, so one authority that was down beside one that had restarted stopped the consensus. That breaks the promise that f may fail.
+
 **What a user can still meet.** Back up only the key.
 
 - The chain still forks. Weights, members and destinations go back to the snapshot's, and a weight may be over 1.25 times that of the forgotten history. That history may have lowered any weight to any level, so no weights are safe for both.
-- Numbers repeat if machines go back with their memory, and so without a boot, within two epochs or about five minutes of the snapshot, or within three epochs of a skip (`TestKnownBugSecondHistory`). Such a machine sees only that its clock has jumped, as after a pause.
+- Numbers repeat if machines go back with their memory, and so without a boot, within two epochs or about five minutes of the snapshot, or within three epochs of a skip (`TestKnownBugSecondHistory`). That needs both of their clocks to move on together, as in a pause, or a vote before the clock is put right.
 - They may repeat if the clocks go back too, if the forgotten history had much shorter epochs or several skips, if the snapshots caught a vote under way, or while the feature is off.
