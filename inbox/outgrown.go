@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternpost/inbox/internal/pause"
@@ -95,6 +96,7 @@ func (in *Inbox) watchGrowth(c Config) {
 	in.entitled, in.growth = context.Background(), growthWatch{notice: c.growthNotice(), heard: func() {}}
 	if in.counts != nil {
 		c.notePeers()
+		in.working.Go(func() { in.keepServed(c) })
 	}
 	if in.replicas != nil {
 		in.entitled = in.replicas.Linked()
@@ -126,11 +128,12 @@ func (in *Inbox) watchGrowth(c Config) {
 }
 
 type growthWatch struct {
-	notice    []byte
-	heard     func()
-	listening sync.WaitGroup
-	address   string   // the inbox's, if its settings came from a backup
-	ownCalls  sync.Map // by its random first record, whether a call to that address has come back here
+	notice      []byte
+	heard       func()
+	listening   sync.WaitGroup
+	servedAfter atomic.Pointer[[16]byte] // the hold that keepServed has noted
+	address     string                   // the inbox's, if its settings came from a backup
+	ownCalls    sync.Map                 // by its random first record, whether a call to that address has come back here
 }
 
 // hearsOfGrowth takes a connection's first record, and reports whether that or another's was the notice.
@@ -171,22 +174,16 @@ func (in *Inbox) checkAlone(ctx context.Context) error {
 	return nil
 }
 
-// tellAtAddress is for a lone inbox to which the address has been moved. A store that has ever been held may be a rehearsal beside the real inbox, until it serves a source.
+// tellAtAddress is for a lone inbox to which the address has been moved.
 func (in *Inbox) tellAtAddress(c Config) {
 	for c.Address != "" && pause.For(in.ctx, tellEvery) {
 		chart, self := in.replicas.Chart(), in.replicas.Self()
 		isPeers := slices.ContainsFunc(chart.Addresses(), func(peer string) bool { return strings.EqualFold(c.placeOf(peer), c.Address) })
 		isFirst := !slices.ContainsFunc(chart.Members(), func(other int) bool { return other < self && in.replicas.Reaches(other) })
-		if !isPeers && (in.metrics.receipts.Load() > 0 || isFirst && in.wasNeverHeld()) {
+		if !isPeers && (in.metrics.receipts.Load() > 0 || in.isNoRehearsal(isFirst)) {
 			in.tellOfGrowth(c, c.Address)
 		}
 	}
-}
-
-func (in *Inbox) wasNeverHeld() bool {
-	ctx, cancel := context.WithTimeout(in.ctx, tellWithin)
-	defer cancel()
-	return in.store.WasNeverHeld(ctx)
 }
 
 func (in *Inbox) tellWhileMissed(c Config, number int) {

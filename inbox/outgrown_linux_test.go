@@ -40,14 +40,18 @@ func TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes(t *testing.T) {
 // grownAndRestored returns a stopped inbox that has grown, and the held inbox that its early backup makes on a new machine.
 func grownAndRestored(t *testing.T, address string) (*movingInbox, *rig) {
 	m := newMovingInbox(t, InitOptions{})
-	early, dir := m.backUpAndStop(), t.TempDir()
+	return m, m.growAndRestore(m.backUpAndStop(), address)
+}
+
+func (m *movingInbox) growAndRestore(early []byte, address string) *rig {
+	dir := m.t.TempDir()
 	check(Grow(m.ctx, m.config.Dir, peerAddresses(3)))
 	check(Restore(m.ctx, Config{Dir: dir, Alone: true}, bytes.NewReader(early)))
 	c := settingsIn(dir)
 	c.Address = address
-	second := &rig{Inbox: must(Open(m.ctx, c)), t: t, ctx: m.ctx, config: c}
-	t.Cleanup(func() { _ = second.Close() })
-	return m, second
+	second := &rig{Inbox: must(Open(m.ctx, c)), t: m.t, ctx: m.ctx, config: c}
+	m.t.Cleanup(func() { _ = second.Close() })
+	return second
 }
 
 func TestAnEarlyBackupDoesNotResumeWhileAnotherMachineHasTheAddress(t *testing.T) {
@@ -71,6 +75,25 @@ func TestPeersStopALoneInboxToWhichTheAddressHasMoved(t *testing.T) {
 	t.Parallel()
 	address := testkit.ServerAddress()
 	m, second := grownAndRestored(t, address)
+	own, ended := must(net.Listen("tcp", address)), make(chan error, 1)
+	go func() { ended <- second.Serve(own) }()
+	m.openPeersAt(address)
+	m.eventually("the lone inbox to stop", func() bool { return len(ended) > 0 })
+	m.wantError(<-ended, errOutgrown)
+}
+
+func TestPeersThatWereOnceRestoredStopALoneInboxBeforeTheirNextReceipt(t *testing.T) {
+	t.Parallel()
+	address, m := testkit.ServerAddress(), newQuietInbox(t, InitOptions{})
+	m.stopSources()
+	early := m.backUpAndStop()
+	check(m.restore(m.config, bytes.NewReader(early)))
+	m.runAll()
+	source := m.source()
+	check(errors.Join(m.send(source, "tip"), source.Close()))
+	m.eventually("a note of that receipt", func() bool { return m.isNoRehearsal(false) })
+	m.stopAll()
+	second := m.growAndRestore(early, address)
 	own, ended := must(net.Listen("tcp", address)), make(chan error, 1)
 	go func() { ended <- second.Serve(own) }()
 	m.openPeersAt(address)

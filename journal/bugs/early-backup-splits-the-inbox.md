@@ -6,7 +6,9 @@ Status: partly fixed
 A machine also notes in its user's settings that its folder has peers, so it refuses `--alone` with a lone inbox's backup even after that whole folder is lost (`TestAMachineThatHasLostItsFolderRemembersThatItHadPeers`). If such a machine has served alone and then rejoins the replicas, [its count of syncs](../whose-store.md) holds them.
 
 **The inbox's address decides.** We had argued that a call to that address adds nothing, since a peer already tells whoever has a peer's place. That overlooked an address which is no peer's place, and which the operator moves to the new machine.
-So the peers now tell whoever answers at the address too. A store that has ever been held does so only from a machine that has given a receipt since its start, or [a rehearsal](trial-stops-the-real-inbox.md) could stop the real inbox.
+So the peers now tell whoever answers at the address too. A store that has ever been held does so only from a machine that has given a receipt since that hold, or [a rehearsal](trial-stops-the-real-inbox.md) could stop the real inbox.
+At first that had to be since the machine's start. But the likeliest story has all peers down, the address moved, and the peers then back with no source left to serve. So each machine notes the hold in its user's settings, and rewrites the note each second so that it dates no message (`TestPeersThatWereOnceRestoredStopALoneInboxBeforeTheirNextReceipt`).
+Peers that have served nobody since their restore have just what a rehearsal has, and must keep quiet in that history.
 And `resume` is refused on a lone inbox whose settings came from a backup, while another machine answers at the address with the inbox's key or a later one. The inbox knows its own call by a random first record, so the other may be of any release. That also keeps a spare from being resumed beside its inbox.
 
 **Found by** the tester of backups, moves and upgrades, a model. Two machines of a grown inbox lost their folders, and restored the backup from before growing. Each ran as a lone inbox under the one key.
@@ -34,6 +36,6 @@ All that either side can show there is in the early backup. So whoever had that 
 **Test.** `TestARestoreByHandAsksBeforeItTakesTheBackupsSettings`, `TestARestoreDoesNotMakeAPeerALoneInbox`, `TestAPeerStopsTheLoneInboxThatAnEarlyBackupMakes`, `TestOneOfFivePeersWithALaterKeyStopsALoneInbox`, `TestALoneInboxFromABackupListensForPeersBeforeItsFirstSource`. `TestAnEarlyBackupDoesNotResumeWhileAnotherMachineHasTheAddress` and `TestPeersStopALoneInboxToWhichTheAddressHasMoved` cover the address. `TestKnownBugEarlyBackupSplitsTheInbox` shows what is left.
 
 **Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later, and its `resume` takes up to 5 s more.
-If the address is no peer's place, one machine makes a connection to it each second. So does each other machine that has given a receipt.
+If the address is no peer's place, one machine makes a connection to it each second. So does each other machine that has given a receipt since its start or the last hold.
 
-**What a user can still meet.** On a new machine, a backup from before `inbox grow` that is restored with `--alone` and resumed serves as a second inbox if no peer answers at the inbox's address as it resumes, and until a peer reaches it there or at a peer's place. Peers whose store has ever been held call the address only once they have given a receipt. Make a new backup after growing.
+**What a user can still meet.** On a new machine, a backup from before `inbox grow` that is restored with `--alone` and resumed serves as a second inbox if no peer answers at the inbox's address as it resumes, and until a peer reaches it there or at a peer's place. Peers whose store has ever been held call the address only if one has given a receipt since. Make a new backup after growing.

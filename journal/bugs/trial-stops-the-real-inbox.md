@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** They ask the store. If that has ever been held, as each restore and each known copy is, a machine tells only once it has given a receipt.
 
-**Cost.** The first machine reads the first shard's header each second, until it has given a receipt. The peers of a store that was once held tell nobody at a moved address between their start and their first receipt.
+**Cost.** The first machine reads the first shard's header each second, until it has given a receipt. The peers of a store that was once held tell nobody at a moved address between that hold and their first receipt.
 A trial that is resumed with the real address in its settings, and then serves a source, is a second inbox, and still stops such a lone one.
 
 **Test.** `TestATrialOnOtherMachinesStopsNoInboxThatWasOnceRestored`

@@ -162,10 +162,13 @@ func (store *Store) Held(ctx context.Context) (*Hold, error) {
 	return describeHold(shards), err
 }
 
-// WasNeverHeld reports whether the store is known to be neither restored nor a copy.
-func (store *Store) WasNeverHeld(ctx context.Context) bool {
+// LastHold names the one that has last ended, if the store is known to serve. It is zero for a store that is neither restored nor a copy.
+func (store *Store) LastHold(ctx context.Context) (id [16]byte, serves bool) {
 	var call holdCall
-	return store.do(ctx, 0, &call) == nil && call.Cause == 0 && call.ID == [16]byte{}
+	if store.do(ctx, 0, &call) != nil {
+		return id, false
+	}
+	return call.ID, call.Cause == 0
 }
 
 // presentHolds first finishes any resumption that was interrupted. It reads the first shard before the others,
