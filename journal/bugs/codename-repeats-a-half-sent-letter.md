@@ -16,6 +16,9 @@ A tag that follows from the content, by which reporters know the repeat, would l
 That cost four round trips a letter, and let the words confirm a guess at an unfinished one for a week. It also [called a file saved that was not](borrowed-key-swallows-a-file.md), and [doubled a letter under one key](borrowed-key-doubles-a-letter.md).
 Equal files do not show that two letters are one, so only the source can say that. The page would have to ask.
 
+**Two histories.** The text and the first file of a letter arrive, and the reporter deletes that file. In one history the source returns to finish the letter, and in the other the reporter has asked for all of it again. The source gives the same parts in both, and only the second needs the file delivered.
+A part that the inbox still holds could be left out in both. But to recognise it without the key, its name must follow from the words and the content, and then the words confirm a guess at it.
+
 **What to do.** Send only the parts that the page's counts show to be missing. A caller of the API can repeat its letter under the same `key`.
 
 **Test.** `TestKnownBugACodenameRepeatsAHalfSentLetter`

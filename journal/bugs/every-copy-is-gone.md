@@ -29,6 +29,8 @@ And a third whose power fails within 3 s of its last write misses the loss of ju
 Its disk then has the entry, and no word that it was committed. It has just the same if the leader sent it that entry and then went back alone, and that one fault must need no operator. So only a second sync, before the receipt, would end the case.
 A third that only restarts now knows it from its token, and one whose power fails later from a sync after 3 s without a write (`TestAThirdThatRestartsHoldsTwoThatLostJustItsLastWrite`).
 
+That second sync would only narrow the case. A receipt needs two replicas, or one dead machine would stop the shard. So the third can always lose power before the write has reached it, and is then the third that knows nothing.
+
 **The alternative** is to hold every store whose proof in memory is missing. That needs an operator after each power cut.
 
 **Tests.** `TestKnownBugEveryCopyIsGone`, and for the two cases `TestKnownBugEveryCopyIsGoneAsTheThirdLosesPower` and `TestKnownBugEveryCopyIsGoneButARebootedThirds`.
@@ -41,7 +43,7 @@ That left an address which has moved since their snapshots, or names one of them
 And a machine that has rebooted makes no link for 3 s, unless one calls it that has no such doubt. Without either part, `TestRemovedMachinesThatBootFromSnapshotsAreToldBeforeTheyServe` sees a write confirmed.
 It costs 3 s after a power cut of all machines, and up to a second after the first machine's own reboot. At first the calls never ended, since a snapshot has no age limit. But the address may pass to a stranger, and rarer calls would need a longer wait after each reboot.
 So the map dates each removal, and the calls end a week later (`TestARemovedMachineIsCalledOnlyForAWeek`), which makes about 600,000 to an address. One that answers with another key, or without TLS, is left until the caller restarts. A removal that an earlier release made, or whose map it has rewritten, has no date and gets no calls. They [outlast most restores](restore-forgets-removed-machines.md).
-If no packet passes between the removed and the present, as after that week, or `peers.key` has been replaced since, all that the removed have and hear is as after a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`). Machines that come back with their memory do not wait, and can serve for the second until the call.
+If no packet passes between the removed and the present, as after that week, or `peers.key` has been replaced since, all that the removed have and hear is as after a power cut (`TestKnownBugEveryCopyIsGoneFromRemovedMachines`). Machines that come back with their memory do not wait, and can serve for the second until the call. Until then they have just what they had in the second after the snapshot, when they were the inbox and had to serve.
 
 **Two stale maps.** An empty machine took a map that any two others offered, even two that had missed a restore. It now needs two that are among the `peers` of its own settings, at those addresses, and that began a shard together.
 A restore begins only with two replicas of each shard, so one of such a pair has been restored (`TestTwoMachinesThatMissedARestoreGiveAnEmptyOneNoMap`). If no such pair is left, it [goes by most of the map's machines](emptied-machine-is-shut-out.md).

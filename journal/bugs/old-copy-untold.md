@@ -19,4 +19,6 @@ A store that had served before a source or a service showed it to be old does no
 
 **Why a readable old store is not used.** `restore` would have to compare every stream's list, and write what is missing into the restored store. Copy A has neither the text nor its number, and the old store is usually missing, so silence would prove nothing. Copy B is told exactly what to send again.
 
+All that was saved between the two dates is gone, so they already say which letters to send again. The old store could add only whether there were any, since it has no text that a source could open. That is not built, and so this is listed as a bug.
+
 **What a user can still meet.** An old copy of a conversation, or a codename, is told only that the inbox went back and to when, and not whether that took anything. A restore under an earlier release, or one that the operator has not resumed with `--went-back`, is not told at all.

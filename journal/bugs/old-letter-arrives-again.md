@@ -36,4 +36,8 @@ A later reader tried a third way, in which the inbox hands out only the hash bef
 
 **A trace in the reporter's index** of each deleted tip's tag was considered, and not built. The inbox would save the repeat all the same. The reporter would only not be shown it as new, so words that they had deleted would stay in the inbox unnoticed. It would also miss all that an earlier program or a colleague has deleted.
 
+**No third way.** A place's hash is an HMAC under the secret of a name, the hash before and the text, and a text without a key has the zero name. Take any exchange by which the holder of the secret learns whether a name and a text give one of those hashes.
+The inbox lacks the secret and has forgotten which places had names. So it cannot tell a question with a real name from one with the zero name, and whoever has seized the conversation can ask the latter of any guess.
+Only a proof in zero knowledge that the name is not zero would part the two, which is cryptography that this project does not invent. So no code was tried.
+
 **What a user can still meet.** A letter that an earlier release has finished is saved once more if it is repeated under its key, and was sealed or was deleted before the upgrade. A reporter is shown it once, and an unsealed one keeps its `id`. For the last 1,024 unsealed texts, source and inbox could tell by joining their secrets, which they refuse because a seized conversation could then confirm guesses at deleted texts.

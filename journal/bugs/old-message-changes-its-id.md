@@ -43,6 +43,8 @@ For one that it still holds, `restore` could note the `id` under the message's p
 A service that reads as a consumer leaves its messages in the store, so the old store can have the first `id` after all. Giving it only to the first equal text does not help. In one history the source sends its lost "yes" again, and in the other it leaves that and later says "yes" to another question.
 Both stores and all that the inbox is sent are alike, since the old text has no name to compare. The first history needs the old `id`, and in the second the service would skip a confirmed message. A loss is worse than a repeat, so no match by content is safe. This is an argument, and no code was tried.
 
+An old program's retry in the very same place does match, by its hash. That is what dadca897 paired, and it failed as said above.
+
 **The operator's word.** `resume` refuses such a store until it has been backed up anew, and that refusal now says that a service may act twice. That changes no `id`.
 
 **What a user can still meet.** What a release before the fifth saved can get another `id` if it is lost and sent again. Make a new backup after upgrading.
