@@ -23,6 +23,9 @@ type routes struct {
 	Removed []int `json:"removed,omitzero"`
 	// Syncs is the first shard's count, by which the machines of a store that another has replaced are behind. A named token is not told.
 	Syncs uint64 `json:"syncs,omitzero"`
+	// Address is the inbox's by this machine's settings, and Held says that a shard which it leads is. A named token is told neither.
+	Address string `json:"address,omitzero"`
+	Held    bool   `json:"held,omitzero"`
 	// These are the machines' ports, each as HOST:PORT. A named token is told only of the reporters'.
 	Peers     []string `json:"peers,omitzero"`
 	APIs      []string `json:"apis,omitzero"`
@@ -77,6 +80,7 @@ func (in *Inbox) serveMachines(r *request) (any, error) {
 			own.APIs = nil
 		} else if in.replicas != nil {
 			own.Peers, own.Syncs = in.replicas.Map().Addresses(), in.counts.of(0)
+			own.Address, own.Held = in.growth.published, in.leadsHeldShard()
 		}
 		return own, cmp.Or(context.Cause(in.ctx), ctx.Err())
 	})
@@ -93,6 +97,15 @@ func removedOf(m plan.Map) (numbers []int) {
 
 func (in *Inbox) leadsShard(shard int) bool {
 	return in.router == nil || in.router.Lead(shard).Local != nil
+}
+
+func (in *Inbox) leadsHeldShard() bool {
+	for shard := range in.shards {
+		if local, leads := in.router.Lead(shard).Local.(interface{ IsHeld() bool }); leads && local.IsHeld() {
+			return true
+		}
+	}
+	return false
 }
 
 func distinct(places []string) []string {

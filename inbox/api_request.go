@@ -37,6 +37,7 @@ func newRequest(w http.ResponseWriter, r *http.Request) *request {
 	}
 	call := &request{r, http.NewResponseController(w), query, err, nil, w, new(pageLoan), new(store.Horizons)}
 	call.takeHorizon()
+	call.takeHold()
 	return call
 }
 

@@ -54,7 +54,7 @@ func (c Config) openLone(ctx context.Context) (engine, error) {
 	if err != nil {
 		return engine{}, err
 	}
-	e := engine{dbs: dbs, counts: c.openCounts()}
+	e := engine{dbs: dbs, counts: c.openCounts(false)}
 	for shard := range dbs {
 		e.dirs = append(e.dirs, c.shardDir(shard))
 	}

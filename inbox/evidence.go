@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/base/config"
 	"lanternpost/internal/base/crypt"
 	"lanternpost/internal/base/proof"
 )
@@ -54,7 +56,8 @@ func (c Config) countsName() string {
 }
 
 // openCounts does without a copy that it cannot have, since a lack of evidence must not stop an inbox.
-func (c Config) openCounts() *syncCounts {
+// A machine that is empty brings none along from a store that has run under another address.
+func (c Config) openCounts(isEmpty bool) *syncCounts {
 	counts, name := &syncCounts{leaps: make(chan struct{}, 1)}, c.countsName()
 	if !c.withoutTokens || !c.isReplicated() {
 		dir, err := proof.MemoryDir(name)
@@ -63,6 +66,16 @@ func (c Config) openCounts() *syncCounts {
 	}
 	dir, err := secondFolder()
 	counts.lasting = counts.open(c.Logger, filepath.Join(dir, name+".syncs"), err)
+	if note := filepath.Join(dir, name+".address"); err == nil {
+		earlier, unknown := config.ReadText(note)
+		if unknown == nil && isEmpty && !strings.EqualFold(earlier, c.Address) { // they are a trial's
+			counts.counts = [store.MaxShards]uint64{}
+			_ = errors.Join(counts.memory.Save(&counts.counts), counts.lasting.Save(&counts.counts), counts.lasting.Sync()) // as in keep
+		}
+		if earlier != c.Address {
+			_ = config.WriteAtomic(note, []byte(c.Address), 0o600) // without it, any counts stay
+		}
+	}
 	counts.onSecondDisk = !c.isReplicated() && areApart(dir, c.shardDir(0))
 	return counts
 }

@@ -307,7 +307,7 @@ func TestARestoreUndoesNothingThatASourceOrServiceCouldSee(t *testing.T) {
 		m.wantError(err, ErrHeld)
 		m.wantError(m.resumeAs(Latest), store.ErrInvalid)
 
-		check(errors.Join(m.DeleteStream(m.ctx, banned.ID()), m.Ban(m.ctx, banned.ID(), true)))
+		check(errors.Join(m.DeleteStream(m.despiteHolds(), banned.ID()), m.Ban(m.despiteHolds(), banned.ID(), true)))
 		m.postMany(asker.ID(), 1, "Do not come.")
 		check(m.resumeAs(WentBackWithdrawReplies))
 		if got := m.takeAll(m.resume(asker)); !slices.Equal(got, []string{"-", "Do not come."}) {

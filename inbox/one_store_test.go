@@ -149,7 +149,7 @@ func TestASpareAndItsInboxTakeNoneOfEachOthersCalls(t *testing.T) {
 		api := httptest.NewServer(to.Handler(must(own.token())))
 		defer api.Close()
 		caller.API = api.Listener.Addr().String()
-		_, err := must(Connect(caller)).Reply(m.ctx, asker.ID(), []byte("hello"), testkit.NewKey())
+		_, err := must(Connect(caller)).Reply(m.despiteHolds(), asker.ID(), []byte("hello"), testkit.NewKey())
 		return err
 	}
 	m.wantError(reply(spare, settingsIn(dir), m.config), ErrHeld)
@@ -411,7 +411,7 @@ func TestACopyCountsNothingWhileItIsHeld(t *testing.T) {
 	m.exchange("original", "copy")
 	m.runAll()
 	for i := range 100 {
-		check(m.Ban(m.ctx, StreamID{1, byte(i)}, true))
+		check(m.Ban(m.despiteHolds(), StreamID{1, byte(i)}, true))
 	}
 	m.wantHeld(Copied)
 	m.stopAll()

@@ -93,7 +93,7 @@ func (d *storeDraft) hadPeers() bool {
 
 // watchGrowth starts whichever side applies to this machine.
 func (in *Inbox) watchGrowth(c Config) {
-	in.entitled, in.growth = context.Background(), growthWatch{notice: c.growthNotice(), heard: func() {}}
+	in.entitled, in.growth = context.Background(), growthWatch{notice: c.growthNotice(), heard: func() {}, published: c.Address}
 	if in.counts != nil {
 		c.notePeers()
 		in.working.Go(func() { in.keepServed(c) })
@@ -128,6 +128,7 @@ func (in *Inbox) watchGrowth(c Config) {
 }
 
 type growthWatch struct {
+	published   string // the inbox's address
 	notice      []byte
 	heard       func()
 	listening   sync.WaitGroup

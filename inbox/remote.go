@@ -111,7 +111,7 @@ func (r *Remote) open(ctx context.Context, method, path string, body io.Reader) 
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
 	request.Header.Set(horizonHeader, cmp.Or(r.horizon.String(), firstHorizon))
-	if r.proofs != "" {
+	if nameHold(request); r.proofs != "" {
 		request.Header.Set(proofHeader, r.proofs)
 	}
 	response, err := r.roundTrip(transport, request)
@@ -166,7 +166,12 @@ func fetch[T any](ctx context.Context, r *Remote, method, path string, body io.R
 			body = io.Reader(new(*held)) // from its start
 		}
 		answer, err := r.open(ctx, method, path, body)
-		if err != nil {
+		if tries == 1 && r.agreesToHold(ctx, method, err) {
+			if body != nil && !inMemory { // only its caller knows whether a file can begin again
+				return result, store.ErrOutdated
+			}
+			continue
+		} else if err != nil {
 			return result, err
 		}
 		text, err := io.ReadAll(answer.Body)

@@ -36,6 +36,8 @@ func Connect(c Config) (*Remote, error) {
 		c.Logger.Warn("every call goes through one machine, since the others need peers.key or plain_api", "machine", c.API, "peers", peers, "error", err)
 		return r, nil
 	}
+	r.finder.address = c.Address
+	r.finder.settled, r.finder.settle = context.WithCancel(context.Background())
 	r.finder.missing = func(place string, cause error) {
 		c.Logger.Warn("cannot reach one of the inbox's machines, so others pass its calls on, more slowly", "machine", place, "error", cause)
 	}

@@ -36,6 +36,10 @@ type finder struct {
 	offered func(routes) []origin
 	// missing, unless it is nil, hears of a place that another machine offers in vain. It hears again only after that place has answered.
 	missing func(place string, cause error)
+	// address is the inbox's by the caller's settings, or "". settled ends once the machines have said enough to choose a store by.
+	address string
+	settled context.Context
+	settle  context.CancelFunc
 
 	mu     sync.Mutex
 	places []*entrance // the first stays for good, and wins among equals
@@ -53,6 +57,7 @@ type entrance struct {
 	routes
 	failed     bool // a call or a question has, since its last answer
 	removed    bool // or of a replaced store, as of the latest answer from any machine
+	rival      bool // it is of a trial, or the like
 	missed     bool // missing has heard of it, since its last routes
 	asking     bool
 	askedAt    time.Time
@@ -142,15 +147,18 @@ func (f *finder) askOnce(ctx context.Context, p *entrance) {
 	if p.asking = false; cancelled {
 		return
 	} else if p.failed = err != nil; p.failed {
+		f.noteIfSettled()
 		return
 	}
 	p.routes, p.answeredAt, p.took, f.shards = answer, time.Now(), time.Since(p.askedAt), max(f.shards, answer.Shards)
+	f.noteRivals()
 	f.noteRemoved()
 	if offered := f.offered(answer); len(offered) > 0 && answer.reaches(anyShard) && !p.removed {
 		others := slices.DeleteFunc(f.places[1:], func(other *entrance) bool { return other.failed && !slices.Contains(offered, other.origin) })
 		f.places = f.places[:1+len(others)]
 		f.add(offered)
 	}
+	f.noteIfSettled()
 }
 
 // isNewlyMissed passes over a place that no machine offers, such as a loopback API where no machine runs.
@@ -179,7 +187,7 @@ func (f *finder) isSilent(p *entrance) bool {
 // noteRemoved takes the word of any machine that serves the latest store. Removed machines that come back together from snapshots
 // do not know it themselves, and nor do those whose store a restore has replaced. Their numbers are another map's.
 func (f *finder) noteRemoved() {
-	serves := func(p *entrance) bool { return !p.failed && len(p.Reaches) > 0 }
+	serves := func(p *entrance) bool { return p.serves() && !p.rival }
 	for _, p := range f.places {
 		if serves(p) {
 			f.syncs = max(f.syncs, p.Syncs)
@@ -193,7 +201,7 @@ func (f *finder) noteRemoved() {
 		}
 	}
 	for _, p := range f.places {
-		p.removed = isReplaced(p) || slices.Contains(numbers, p.Machine)
+		p.removed = p.rival || isReplaced(p) || slices.Contains(numbers, p.Machine)
 	}
 }
 

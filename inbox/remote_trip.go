@@ -111,6 +111,7 @@ func (r *Remote) roundTrip(transport *http.Transport, request *http.Request) (re
 		return r.timedTrip(transport, request, func() bool { return false })
 	}
 	done := f.use()
+	f.awaitSettled(request.Context())
 	shards, places := f.known()
 	shard, refusals, again, doubted := targetOf(request, shards), 0, true, false
 	var tried []*entrance

@@ -28,7 +28,7 @@ func (r *rig) asker() message.State {
 // postMany adds count replies with one text.
 func (r *rig) postMany(id StreamID, count int, text string) (refs []Ref) {
 	for batch := range slices.Chunk(slices.Repeat([]Outgoing{{Stream: id, Body: []byte(text)}}, count), 500) {
-		for _, sent := range must(r.ReplyAll(r.ctx, batch)) {
+		for _, sent := range must(r.ReplyAll(r.despiteHolds(), batch)) {
 			refs = append(refs, must(sent.Ref, sent.Err))
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternpost/inbox/internal/store"
+	"lanternpost/inbox/internal/store/embedded"
 	"lanternpost/inbox/internal/store/machine"
 	"lanternpost/inbox/internal/store/plan"
 	"lanternpost/inbox/internal/store/replica"
@@ -266,6 +267,15 @@ func (c Config) tokenDir(key *keys.Identity, place int) (string, error) {
 	return proof.MemoryDir(fmt.Sprintf("lanternpost-%x-%d", name[:8], place+1))
 }
 
+func (c Config) holdsNoReplica() bool {
+	for shard := range c.embeddedStores() {
+		if exists(c.shardDir(shard), embedded.ReplicaFolder) {
+			return false
+		}
+	}
+	return true
+}
+
 // startReplicas starts this machine's, and completes the settings that depend on which machine that is.
 func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	var none engine
@@ -306,7 +316,7 @@ func (c *Config) startReplicas(ctx context.Context) (engine, error) {
 	if own.Contacts != nil {
 		c.Logger.Warn("peers has an address that is not one of the inbox's machines, which only `lanternpost inbox peer` changes")
 	}
-	counts := c.openCounts()
+	counts := c.openCounts(c.holdsNoReplica())
 	own.Counts, own.Published, own.Rebooted = counts, c.published(chart.Map, self), hasRun && counts.forgotten
 	host, replicas, err := machine.Start(own)
 	if err != nil {

@@ -3,6 +3,7 @@ package inbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -169,7 +170,7 @@ func (r *abandonable) Read(p []byte) (int, error) {
 
 func (in *Inbox) post(ctx context.Context, save func(context.Context) (Ref, error)) (Ref, error) {
 	in.beat.noteCall()
-	ref, err := using(ctx, in, save)
+	ref, err := changing(ctx, in, save)
 	if err == nil {
 		in.metrics.replies.Add(1)
 	}
@@ -190,10 +191,12 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 			return nil, fmt.Errorf("reply %d of the batch: %w", i+1, err)
 		}
 	}
-	return using(ctx, in, func(ctx context.Context) ([]Sent, error) {
+	return changing(ctx, in, func(ctx context.Context) ([]Sent, error) {
 		results := make([]Sent, len(replies))
 		for i, result := range in.store.ReplyAll(ctx, drafts) {
-			if results[i] = (Sent{result.Ref.Number, result.Ref, withErrFull(result.Err)}); result.Err == nil {
+			if results[i] = (Sent{result.Ref.Number, result.Ref, withErrFull(result.Err)}); errors.Is(result.Err, ErrHeld) {
+				return nil, result.Err // so that a Remote turns to another machine
+			} else if result.Err == nil {
 				in.metrics.replies.Add(1)
 			}
 		}
@@ -253,7 +256,7 @@ func (in *Inbox) withdraw(ctx context.Context, stream StreamID, ref Ref, key str
 	if err := checkReplyName(ref, key); err != nil {
 		return err
 	}
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Withdraw(ctx, stream, ref, key) })
+	return in.change(ctx, func(ctx context.Context) error { return in.store.Withdraw(ctx, stream, ref, key) })
 }
 
 // WithdrawByKey is Withdraw, by a reply's key alone. It settles a post that got no answer: if it returns
@@ -263,5 +266,5 @@ func (in *Inbox) WithdrawByKey(ctx context.Context, stream StreamID, key string)
 }
 
 func (in *Inbox) withdrawByKey(ctx context.Context, stream StreamID, key string, asOf AsOf) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.WithdrawByKey(ctx, stream, key, asOf) })
+	return in.change(ctx, func(ctx context.Context) error { return in.store.WithdrawByKey(ctx, stream, key, asOf) })
 }

@@ -56,7 +56,7 @@ func TestARestoreKeepsTheBansAndListsTheRepliesOfAnEarlierRestoresHold(t *testin
 	check(os.RemoveAll(filepath.Join(m.config.Dir, storeDir)))
 	m.restoreAll(monday)
 	m.runAsFound()
-	check(m.Ban(m.ctx, banned.ID(), true))
+	check(m.Ban(m.despiteHolds(), banned.ID(), true))
 	m.postMany(asker.ID(), 1, "Do not come.")
 	m.stopAll()
 	m.exchange("store.old", "")

@@ -129,7 +129,7 @@ func (in *Inbox) Status(ctx context.Context) (Status, error) { return using(ctx,
 // Delete deletes a message or an attachment. A source's retry does not bring it back.
 func (in *Inbox) Delete(ctx context.Context, ref Ref) error {
 	in.beat.noteCall()
-	return in.do(ctx, func(ctx context.Context) error { return in.store.Delete(ctx, ref) })
+	return in.change(ctx, func(ctx context.Context) error { return in.store.Delete(ctx, ref) })
 }
 
 // DeleteStream deletes a stream's messages, its unfinished attachments, and its replies. A reply
@@ -145,7 +145,7 @@ func (in *Inbox) DeleteAllButMessages(ctx context.Context, stream StreamID) erro
 }
 
 func (in *Inbox) deleteStream(ctx context.Context, stream StreamID, keepMessages bool, asOf store.AsOf) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.DeleteStreamAsOf(ctx, stream, keepMessages, asOf) })
+	return in.change(ctx, func(ctx context.Context) error { return in.store.DeleteStreamAsOf(ctx, stream, keepMessages, asOf) })
 }
 
 // Ban refuses all of a stream's connections, those that are open too, or lifts that. It
@@ -155,5 +155,5 @@ func (in *Inbox) Ban(ctx context.Context, stream StreamID, banned bool) error {
 }
 
 func (in *Inbox) ban(ctx context.Context, stream StreamID, banned bool, asOf store.AsOf) error {
-	return in.do(ctx, func(ctx context.Context) error { return in.store.BanAsOf(ctx, stream, banned, asOf) })
+	return in.change(ctx, func(ctx context.Context) error { return in.store.BanAsOf(ctx, stream, banned, asOf) })
 }

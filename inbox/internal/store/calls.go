@@ -62,6 +62,7 @@ func (store *Store) do(ctx context.Context, index int, c call) error {
 		*own = store.replicas.tickets[index].issue()
 		defer store.replicas.tickets[index].retire(*own)
 	}
+	noteWish(ctx, c)
 	deadline := time.Now().Add(route.Patience)
 	for last := (*route.Lead)(nil); ; {
 		lead, err := store.replicas.Router.Await(ctx, index, deadline)

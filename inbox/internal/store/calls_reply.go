@@ -80,6 +80,7 @@ func (f *storedFile) fields(c *codec) {
 
 type draftsCall struct {
 	ticket
+	serving
 	drafts  []Draft
 	known   *knownPlace
 	results []Result
@@ -102,6 +103,7 @@ func (d *draftsCall) request(c *codec) {
 	many(c, &d.drafts, (*Draft).fields)
 	c.damaged = c.damaged || len(d.drafts) == 0
 	optionalPart(&d.known, c)
+	d.servingFields(c)
 }
 
 func (d *draftsCall) answer(c *codec) {
@@ -117,6 +119,7 @@ func (d *draftsCall) answer(c *codec) {
 type withdrawCall struct {
 	plainCall
 	ticket
+	serving
 	stream message.StreamID
 	ref    Ref
 	key    string
@@ -138,6 +141,7 @@ func (w *withdrawCall) request(c *codec) {
 	characters(&w.key, c)
 	c.flags(&w.byKey)
 	optionalPart(&w.past, c)
+	w.servingFields(c)
 }
 
 func (f *postedFile) fields(c *codec) {
@@ -154,6 +158,7 @@ func (r *keyRecord) wholeFields(c *codec) {
 
 type beginFileCall struct {
 	smallCall
+	serving
 	file  postedFile
 	known *knownPlace
 	used  keyRecord
@@ -167,6 +172,7 @@ func (b *beginFileCall) on(ctx context.Context, s *shard) (err error) {
 func (b *beginFileCall) request(c *codec) {
 	b.file.fields(c)
 	optionalPart(&b.known, c)
+	b.servingFields(c)
 }
 
 func (b *beginFileCall) answer(c *codec) { b.used.wholeFields(c) }
@@ -188,6 +194,7 @@ func (p *partCall) request(c *codec) {
 type endFileCall struct {
 	smallCall
 	ticket
+	serving
 	file   postedFile
 	digest origin
 	known  *knownPlace
@@ -204,6 +211,7 @@ func (e *endFileCall) request(c *codec) {
 	e.file.fields(c)
 	c.array(e.digest[:])
 	optionalPart(&e.known, c)
+	e.servingFields(c)
 }
 
 func (e *endFileCall) answer(c *codec) { e.ref.fields(c) }

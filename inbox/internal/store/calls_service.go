@@ -232,6 +232,7 @@ func (t *statusCall) answer(c *codec) {
 type deleteCall struct {
 	plainCall
 	ticket
+	serving
 	ref Ref
 }
 
@@ -242,11 +243,13 @@ func (d *deleteCall) on(ctx context.Context, s *shard) error {
 func (d *deleteCall) request(c *codec) {
 	d.ticketFields(c)
 	d.ref.fields(c)
+	d.servingFields(c)
 }
 
 type emptyStreamCall struct {
 	plainCall
 	ticket
+	serving
 	stream       message.StreamID
 	keepMessages bool
 	past         *streamPast
@@ -261,11 +264,13 @@ func (e *emptyStreamCall) request(c *codec) {
 	c.flags(&e.keepMessages)
 	e.ticketFields(c)
 	optionalPart(&e.past, c)
+	e.servingFields(c)
 }
 
 type banCall struct {
 	plainCall
 	ticket
+	serving
 	stream message.StreamID
 	banned bool
 	past   *streamPast
@@ -280,4 +285,5 @@ func (b *banCall) request(c *codec) {
 	c.array(b.stream[:])
 	c.flags(&b.banned)
 	optionalPart(&b.past, c)
+	b.servingFields(c)
 }

@@ -140,6 +140,9 @@ func (s *shard) noteHold(t *txn) {
 	}
 }
 
+// IsHeld goes by the last commit.
+func (s *shard) IsHeld() bool { return s.held.Load() }
+
 // Hold holds every shard.
 func (store *Store) Hold(ctx context.Context, why Cause) error {
 	_, err := store.holds(ctx, why, randomID())

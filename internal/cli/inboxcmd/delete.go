@@ -38,7 +38,7 @@ func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	case c.Through != nil:
 		return errors.New("--through has gone with cursors. Delete each message with --message REF, or the whole stream without it")
 	case stream && !messages && !consumer:
-		return c.deleteStream(ctx, parent)
+		return c.deleteStream(despiteHold(ctx), parent)
 	case stream || messages == consumer:
 		return errors.New("name one of a stream, --message and --consumer")
 	case c.Withdraw:
@@ -54,7 +54,7 @@ func (c *inboxDeleteCommand) Run(ctx context.Context, parent *inboxCommand) erro
 	if err != nil {
 		return err
 	}
-	return deleteMessages(ctx, reporter.Targets(remote, refs))
+	return deleteMessages(despiteHold(ctx), reporter.Targets(remote, refs))
 }
 
 func (c *inboxDeleteCommand) dropConsumer(ctx context.Context, remote *inbox.Remote) error {

@@ -25,6 +25,7 @@ type inboxReplyCommand struct {
 }
 
 func (c *inboxReplyCommand) Run(ctx context.Context, parent *inboxCommand) error {
+	ctx = despiteRestore(ctx)
 	files, err := compose.OpenFiles(c.File)
 	if err != nil {
 		return err
@@ -129,7 +130,7 @@ type inboxWithdrawCommand struct {
 }
 
 func (c *inboxWithdrawCommand) Run(ctx context.Context, parent *inboxCommand) error {
-	if c.Ref != "" {
+	if ctx = despiteHold(ctx); c.Ref != "" {
 		return c.runOn(ctx, func(uint64) (*inbox.Remote, inbox.StreamID, error) { return findStream(ctx, parent, c.Stream) })
 	} else if c.Key == "" {
 		return errors.New("give the reply's ref, or --key")

@@ -19,7 +19,7 @@ func (c *inboxBanCommand) Run(ctx context.Context, parent *inboxCommand) error {
 	if err != nil {
 		return err
 	}
-	if err := remote.Ban(ctx, id, !c.Lift); err != nil {
+	if err := remote.Ban(despiteHold(ctx), id, !c.Lift); err != nil {
 		return err
 	}
 	if c.Lift {

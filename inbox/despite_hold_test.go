@@ -1,0 +1,153 @@
+package inbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternpost/inbox/internal/store"
+)
+
+func (r *rig) despiteHolds() context.Context {
+	return DespiteHold(r.ctx, func(Hold) bool { return true })
+}
+
+// changer is an Inbox or a Remote.
+type changer interface {
+	Post(context.Context, Outgoing) (Ref, error)
+	PostFile(context.Context, Outgoing, Attachment, io.Reader) (Ref, error)
+	ReplyAll(context.Context, []Outgoing) ([]Sent, error)
+	Withdraw(context.Context, StreamID, Ref) error
+	WithdrawByKey(context.Context, StreamID, string) error
+	Delete(context.Context, Ref) error
+	DeleteStream(context.Context, StreamID) error
+	Ban(context.Context, StreamID, bool) error
+}
+
+func TestAHeldInboxConfirmsNoChangeUnlessItsCallerKnowsOfTheHold(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]InitOptions{"alone": {}, "replicated": {Peers: peerAddresses(3), Shards: 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newQuietInbox(t, options)
+			m.sendRound()
+			m.stopSources()
+			var replies []Ref
+			messages := m.all()
+			for _, message := range messages {
+				replies = append(replies, must(m.Post(m.ctx, Outgoing{Stream: message.Stream, Key: "old", Body: []byte("text")})))
+			}
+			check(m.store.Hold(m.ctx, Copied))
+			knowing := DespiteHold(m.ctx, func(hold Hold) bool { return hold.Cause == Copied })
+			unwilling := DespiteHold(m.ctx, func(Hold) bool { return false })
+			callers, done := []changer{m.Inbox, m.remote()}, map[StreamID]bool{}
+			for i, message := range messages {
+				in, id := callers[i%2], message.Stream
+				if done[id] {
+					continue
+				}
+				done[id] = true
+				for number, change := range []func(context.Context) error{
+					func(ctx context.Context) error {
+						return second(in.Post(ctx, Outgoing{Stream: id, Key: "text", Body: []byte("text")}))
+					},
+					func(ctx context.Context) error {
+						return second(in.PostFile(ctx, Outgoing{Stream: id, Key: "file"}, Attachment{"file", 4}, strings.NewReader("file")))
+					},
+					func(ctx context.Context) error {
+						return second(in.ReplyAll(ctx, []Outgoing{{Stream: id, Key: "batch", Body: []byte("text")}}))
+					},
+					func(ctx context.Context) error { return in.Withdraw(ctx, id, replies[i]) },
+					func(ctx context.Context) error { return in.WithdrawByKey(ctx, id, "text") },
+					func(ctx context.Context) error { return in.Delete(ctx, message.Ref) },
+					func(ctx context.Context) error { return in.DeleteStream(ctx, id) },
+					func(ctx context.Context) error { return in.Ban(ctx, id, true) },
+				} {
+					before := m.summary(id)
+					m.wantError(change(m.ctx), ErrHeld)
+					if m.wantError(change(unwilling), ErrHeld); m.summary(id) != before {
+						t.Errorf("change %d was refused, and has made %+v of %+v", number, m.summary(id), before)
+					}
+					check(change(knowing))
+				}
+			}
+		})
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestACallThatNamesAnotherHoldChangesNothing(t *testing.T) {
+	t.Parallel()
+	m := newQuietInbox(t, InitOptions{})
+	m.sendRound()
+	ref := m.all()[0].Ref
+	check(m.store.Hold(m.ctx, Copied))
+	request, answer := httptest.NewRequest(http.MethodDelete, "/v1/messages/"+ref.String(), nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	request.Header.Set(holdHeader, "another")
+	if m.Handler(testToken).ServeHTTP(answer, request); !strings.Contains(answer.Body.String(), `"held"`) {
+		t.Errorf("the answer is %d %s", answer.Code, answer.Body)
+	}
+}
+
+func TestConnectTakesNoTrialForItsInbox(t *testing.T) {
+	all := []int{1, 2}
+	real := routes{Shards: 2, Leads: []int{1}, Reaches: all, Machine: 1, Syncs: 5000, Peers: []string{"real:1", "other:1"}, Address: "tips:1"}
+	held := routes{Shards: 2, Leads: all, Reaches: all, Machine: 1, Syncs: 4000, Peers: []string{"trial:1"}, Address: "tips:1", Held: true}
+	resumed := routes{Shards: 2, Leads: all, Reaches: all, Machine: 2, Removed: []int{1}, Syncs: 5000 + store.EraSyncs, Peers: held.Peers, Address: "trial:2"}
+	for _, trial := range []routes{held, resumed} {
+		synctest.Test(t, func(t *testing.T) {
+			f := finder{offered: func(routes) []origin { return nil }, address: "tips:1"}
+			f.settled, f.settle = context.WithCancel(t.Context())
+			f.ask = func(_ context.Context, at origin) (routes, error) {
+				if at.host == "trial:1" {
+					return trial, nil
+				}
+				time.Sleep(leastSilence / 2)
+				return real, nil
+			}
+			f.add(originsOf("https", []string{"trial:1", "real:1"}))
+			done := f.use()
+			f.awaitSettled(t.Context())
+			first := f.choose(2, nil)
+			if f.leave(first); first.host != "real:1" || f.choose(2, nil) != first || f.choose(2, []*entrance{first}) != nil {
+				t.Errorf("it calls %s first, or falls back on the trial at %s", first.host, trial.Address)
+			}
+			done()
+			f.close()
+			time.Sleep(longestAsk)
+		})
+	}
+}
+
+func TestAMachineThatHasRunATrialHoldsNoInboxThatItJoins(t *testing.T) {
+	t.Parallel()
+	m := newQuietInbox(t, InitOptions{Peers: peerAddresses(3)})
+	m.stopSources()
+	var backup bytes.Buffer
+	m.backUpTo(&backup)
+	last := m.machines[2]
+	dir := last.config.Dir
+	check(last.Close())
+	check(os.Rename(dir, dir+".real"))
+	check(Restore(m.ctx, Config{Dir: dir, Alone: true}, &backup))
+	c := settingsIn(dir)
+	c.Address = "trial.test:1"
+	trial := &rig{Inbox: must(Open(m.ctx, c)), t: t, ctx: m.ctx, config: c}
+	check(errors.Join(trial.resumeAs(WentBackSendReplies), trial.Close(), os.RemoveAll(dir), os.RemoveAll(filepath.Join(dir+".real", storeDir)), os.Rename(dir+".real", dir)))
+	last.run()
+	m.eventually("all to be current", func() bool { return len(must(m.Replicas(m.ctx)).Problems) == 0 || must(m.Status(m.ctx)).Held != nil })
+	if hold := must(m.Status(m.ctx)).Held; hold != nil {
+		t.Errorf("the inbox is held as %v", hold.Cause)
+	}
+}
