@@ -107,7 +107,7 @@ func (r *Remote) timedTrip(transport *http.Transport, request *http.Request, isD
 		if err != nil || response.StatusCode != http.StatusPreconditionFailed || carriesFile(request) || tries > mostClocks {
 			return response, err
 		}
-		inMemory(response) //nolint:bodyclose // it does
+		inMemory(response)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 func TestASecondDiskShowsAWriteThatTheStoresHasDropped(t *testing.T) {
-	settings, err := os.MkdirTemp("/dev/shm", "settings")
+	settings, err := os.MkdirTemp("/dev/shm", "settings") //nolint:usetesting // it must be on another file system
 	if t.Cleanup(func() { _ = os.RemoveAll(settings) }); err != nil || !areApart(settings, t.TempDir()) {
 		t.Skip("there is no second file system")
 	}

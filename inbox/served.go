@@ -22,7 +22,7 @@ func (in *Inbox) keepServed(c Config) {
 	note.Load(&after)
 	var noted uint64 // receipts
 	for again := true; again; again = pause.For(in.ctx, tellEvery) {
-		if receipts := uint64(in.metrics.receipts.Load()); receipts > noted {
+		if receipts := in.metrics.receipts.Load(); receipts > noted {
 			if hold, serves := in.lastHold(); serves {
 				after, noted = hold, receipts
 			}
