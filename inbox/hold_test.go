@@ -170,7 +170,7 @@ func TestPuttingTheLatestStoreBackNeedsNoOperator(t *testing.T) {
 	m.runAll()
 	m.wantHeld(WentBack)
 	for i := range 100 { // more syncs than the latest has had
-		check(m.Ban(m.ctx, StreamID{1, byte(i)}, true))
+		check(m.Ban(m.despiteHolds(), StreamID{1, byte(i)}, true))
 	}
 	m.stopAll()
 	toLatest()
