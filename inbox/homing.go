@@ -19,9 +19,11 @@ const (
 	crowdPart = 4
 	// mostVisits bounds the sessions that a round looks at for streams that are not at home.
 	mostVisits = 4 * mostGifts
-	// A stream that comes back from its home is not sent again for sentMemory, or until mostSent others have been.
+	// A stream that comes back from a process is not sent there again for sentMemory, or until mostSent others have been.
 	sentMemory = 10 * time.Minute
 	mostSent   = 20_000
+	// A long reply may be on its way for as long as a line of slowestLine bytes a second would take.
+	slowestLine = 250
 )
 
 // departures say which streams leave a process in a round.
@@ -88,13 +90,14 @@ func (d *departures) destination(stream StreamID, shard int, settled bool) strin
 		if !settled || h.takes == 0 {
 			return ""
 		}
-		g, h.takes, h.to.sent[stream], h.to.homing = h.gift, h.takes-1, true, true
-	case len(d.gifts) > 0 && d.keeps>>shard&1 == 0:
+		g, h.takes, h.to.homing = h.gift, h.takes-1, true
+	case len(d.gifts) > 0 && d.keeps>>shard&1 == 0 && !d.gifts[0].to.sent[stream]:
 		g, d.gifts = d.gifts[0], d.gifts[1:]
 	default:
 		return ""
 	}
 	g.to.inVain++
+	g.to.sent[stream] = true
 	return g.place
 }
 
@@ -105,7 +108,7 @@ func (in *Inbox) spread(d *departures) {
 		return
 	}
 	in.eachSession(func(s *session) bool {
-		if !s.side && !s.ended && (!s.saving || s.inLine && d.urgent) && !s.out.running && s.out.welcomed {
+		if !s.side && !s.ended && (!s.saving || s.inLine && d.urgent) && s.out.welcomed && !s.isUnderWay() {
 			if to := d.destination(s.stream, store.DatabaseOf(s.stream, in.shards), now-s.round > settleRounds); to != "" {
 				s.refuse(message.Refusal{Code: message.ErrMoved}, in.peers.wayTo(to))
 			}
@@ -113,4 +116,21 @@ func (in *Inbox) spread(d *departures) {
 		visits++
 		return visits < mostVisits
 	})
+}
+
+// isUnderWay is called with the lock held. It reports whether a move would cut a text or a reply, which would then begin again.
+func (s *session) isUnderWay() bool {
+	return s.midFrame.Load() || len(s.spools) > 0 || s.loan.long > 0 || s.out.running || time.Now().Before(s.out.long.dueBy)
+}
+
+// longReply is the last that a session has sent of more than a small frame. Buffers may hold all of it, and a source tells only now and then what it has.
+type longReply struct {
+	number uint64
+	dueBy  time.Time
+}
+
+func (l *longReply) note(number uint64, size int64) {
+	if size > smallFrame {
+		*l = longReply{number, time.Now().Add(max(0, time.Until(l.dueBy)) + time.Duration(size)*time.Second/slowestLine)}
+	}
 }

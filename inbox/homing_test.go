@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,7 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternpost/inbox/internal/pause"
 	"lanternpost/inbox/internal/store"
+	"lanternpost/internal/message"
 )
 
 // playHoming gives the first process some streams, and returns where they come to rest. Process i leads the shards i, i+leaders and so on.
@@ -109,6 +112,90 @@ func TestStreamsSoonFollowALeadAmongManyProcesses(t *testing.T) {
 			for i := range left {
 				left -= oneIf(leaving.destination(StreamID{byte(rounds), byte(i), byte(i >> 8)}, 0, true) == "p1:1")
 			}
+		}
+	})
+}
+
+func TestAStreamThatComesBackIsNotSentToTheSameProcessAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, moves := playHoming(t, 2, 0, 2, 20, func(int) bool { return false }); moves > 20 {
+			t.Errorf("20 streams were sent in vain %d times", moves)
+		}
+	})
+}
+
+// giveAway offers every stream to an empty process in each round, until stop is called.
+func (r *rig) giveAway() (stop func()) {
+	ctx, stop := context.WithCancel(r.ctx)
+	go func() {
+		for pause.For(ctx, round) {
+			r.spread(&departures{gifts: []gift{{&peer{sent: map[StreamID]bool{}}, "elsewhere:1"}}})
+		}
+	}()
+	return stop
+}
+
+func TestATextOnASlowLineIsNotCutByAMove(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{10_000, 40_000, 3 * message.ChunkSize} {
+		onFakeTime(t, Config{}, func(r *rig, l lines) {
+			conn := r.greet(l.line(time.Second), r.newState())
+			defer conn.Close()
+			defer r.giveAway()()
+			if err := sendAndAwaitReceipt(conn, noise(size)); err != nil {
+				r.t.Fatalf("a text of %d bytes got %v", size, err)
+			}
+			r.wantError(awaitFrame(conn, message.KindPong), message.ErrMoved)
+		})
+	}
+}
+
+func TestAReplyThatBuffersHoldIsNotCutByAMove(t *testing.T) {
+	t.Parallel()
+	onFakeTime(t, Config{}, func(r *rig, l lines) {
+		state := r.newState()
+		conn := r.greet(l.line(0), state)
+		defer conn.Close()
+		check(sendAndAwaitReceipt(conn, []byte("a tip")))
+		must(r.Reply(r.ctx, state.ID(), noise(150_000), ""))
+		check(awaitFrame(conn, message.KindReply)) // as an exit has, whose client takes minutes
+		defer r.giveAway()()
+		began := time.Now()
+		time.AfterFunc(5*time.Minute, func() {
+			_ = message.WriteFrames(conn, message.Frame{Kind: message.KindProgress, Fields: message.Progress{Taken: message.Position{Number: 1}, Bytes: 150_000}})
+		})
+		r.wantError(awaitFrame(conn, message.KindPong), message.ErrMoved)
+		if took := time.Since(began); took < 5*time.Minute || took > 5*time.Minute+2*round {
+			r.t.Errorf("the stream was moved after %v, and had its reply after 5m", took)
+		}
+	})
+}
+
+func TestAProcessThatExitsCannotReachIsTriedEverMoreRarelyAndNamedLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, moves := &Inbox{peers: newPeers("a:1", 1)}, 0
+		pass := func(d time.Duration, load int) {
+			for range d / round {
+				in.onAnnounce(0, presence{name: "b", place: "b:1", load: load, room: 50_000}.String())
+				in.onAnnounce(0, presence{name: "c", place: "c:1", load: 6000, room: 50_000}.String())
+				time.Sleep(round)
+				leaving := in.peers.plan(presence{load: 6000, room: 50_000}, 0)
+				for leaving.destination(StreamID{byte(moves), byte(moves >> 8)}, 0, true) == "b:1" {
+					moves++
+				}
+			}
+		}
+		if pass(time.Hour, 0); moves > 8*unreachedAfter {
+			t.Errorf("%d streams were sent in vain in an hour", moves)
+		}
+		for range 20 {
+			if spares := in.peers.fallbacks("a:1"); !slices.Equal(spares, []string{"c:1", "b:1"}) {
+				t.Fatalf("the spares are %v", spares)
+			}
+		}
+		before := moves
+		if pass(round, 1); moves == before {
+			t.Error("it is sent none once a source has arrived")
 		}
 	})
 }

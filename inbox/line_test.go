@@ -277,7 +277,7 @@ func TestOnlyASlowMachineSendsAwayASourceThatWaitsInLine(t *testing.T) {
 	line.pass(2 * leastFlight)
 	check(message.WriteFrames(conn, messageFrame([]byte("waits"))))
 	r.eventually("it is in line", func() bool { return r.sessionsThat(func(s *session) bool { return s.inLine && !s.out.running }) == 1 })
-	leaving := &departures{gifts: []gift{{new(peer), "other.example.org:7400"}}}
+	leaving := &departures{gifts: []gift{{&peer{sent: map[StreamID]bool{}}, "other.example.org:7400"}}}
 	if r.spread(leaving); len(leaving.gifts) == 0 {
 		t.Fatal("lateness alone has earned a new connection")
 	}

@@ -25,9 +25,9 @@ const (
 	missedRounds = 3
 	// One that is overdue may be gone, and is sent no streams.
 	overdue = round + round/8
-	// A process that has been sent this many streams, and still has none, gets no more for a while.
-	unreachedAfter = 4 * firstGift
-	unreachedPause = time.Minute
+	// A process that has been sent this many streams, and still has none, gets no more for a pause, which grows fourfold each time.
+	unreachedAfter           = 4 * firstGift
+	firstPause, longestPause = time.Minute, 16 * time.Minute
 	// A machine that its peers find slow offers one part in slowPart of its room, and so gives streams away.
 	slowPart = 16
 
@@ -59,13 +59,14 @@ type peer struct {
 	presence
 	led     uint64 // the shards that it led when it was heard before
 	heardAt time.Time
+	pause   time.Duration // the last, or zero unless it seems out of the exits' reach
 
 	// These belong to keepInTouch.
 	inVain    int // streams sent to it while it had none
 	pausedAt  time.Time
-	sent      map[StreamID]bool // since it is their home
+	sent      map[StreamID]bool // the streams that have been sent to it
 	sentSince time.Time
-	homing    bool // one was, in the last round
+	homing    bool // one was in the last round, since it is its home
 }
 
 func newPeers(place string, databases int) *peers {
@@ -145,12 +146,17 @@ func (p *peers) wayTo(place string) message.Additions {
 }
 
 // fallbacks returns the places that a source tries in turn if one fails. Its whole zone may have, so one of each other zone comes first.
+// Those that exits seem unable to reach come last.
 func (p *peers) fallbacks(failed string) []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var places, apart, rest []string
+	var places, apart, rest, unreached []string
 	for _, other := range p.living() {
-		places = append(places, other.place)
+		if other.pause == 0 {
+			places = append(places, other.place)
+		} else if other.place != failed {
+			unreached = append(unreached, other.place)
+		}
 	}
 	zones := *cmp.Or(p.zones.Load(), new(map[string]string))
 	named := []string{zones[failed]}
@@ -163,7 +169,7 @@ func (p *peers) fallbacks(failed string) []string {
 			apart, named = append(apart, place), append(named, zone)
 		}
 	}
-	return append(apart, rest...)
+	return slices.Concat(apart, rest, unreached)
 }
 
 // noteZones takes the machines' zones by their places.
@@ -195,12 +201,13 @@ func (p *peers) plan(own presence, crowded uint64, quiet ...string) *departures 
 	d := new(departures)
 	others := slices.DeleteFunc(p.living(), func(other *peer) bool {
 		if other.load > 0 {
-			other.inVain = 0
+			other.inVain, other.pause = 0, 0
 		} else if other.inVain >= unreachedAfter {
+			other.pause = min(max(firstPause, 4*other.pause), longestPause)
 			other.inVain, other.pausedAt, d.unreached = 0, time.Now(), other.place
 		}
 		return time.Since(other.heardAt) > overdue || slices.Contains(quiet, other.place) ||
-			other.load >= other.room || other.load == 0 && time.Since(other.pausedAt) < unreachedPause
+			other.load >= other.room || time.Since(other.pausedAt) < other.pause
 	})
 	presences := make([]presence, len(others))
 	for i, other := range others {
