@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** The copy has the same lease, so a sweep erases it 10 s after its process has gone.
 
+**A fault of the fix,** which a model that tested the operator's tools found by reading. A machine of the seventh release renews no copy, so beside an upgraded leader any copy of over 10 s was swept. Until all are upgraded, the lease now begins with the first renewal (`TestACopyThatAnEarlierReleaseMakesHasNoLease`).
+
 **Cost.** A forward that lasts over 2 s renews each of its copies that often.
 
 **Test.** `TestTheCopyOfAFileLastsOnlyAsLongAsItsProcess`.

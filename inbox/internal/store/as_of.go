@@ -85,6 +85,7 @@ type streamPast struct {
 	ban        verdict
 	unfinished []bodyEnd // its uploads and spools
 	partial    bool      // it had more uploads than are named
+	banned     bool      // never set beside the seventh release, which would refuse the AsOf
 }
 
 // bodyEnd is enough of a BodyID to tell a stream's unfinished bodies apart.
@@ -97,7 +98,7 @@ func (p *streamPast) fields(c *codec) {
 	c.marks(&p.mark)
 	p.ban.fields(c)
 	many(c, &p.unfinished, func(end *bodyEnd, c *codec) { c.array(end[:]) })
-	c.flags(&p.partial)
+	c.flags(&p.partial, &p.banned)
 }
 
 // had reports whether an unfinished body had been begun. The past may be nil.
@@ -113,7 +114,7 @@ func (t *txn) descendsFrom(s *stream, p *streamPast) bool {
 func (t *txn) pastOf(s *stream) *streamPast {
 	spools, _ := rowsOf[spoolRecord](t, in(tableSpool).id(s.alias))
 	uploads, allUploads := rowsOf[uploadRecord](t, in(tableUpload).id(s.alias))
-	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allUploads}
+	past := streamPast{extent{s.newestEntry().Place, s.Replies.Count}, s.newestMark(), t.verdict(banVerdicts, s.id), nil, !allUploads, s.Banned && t.allAreUpgraded()}
 	for body := range spools {
 		past.unfinished = append(past.unfinished, endOf(body))
 	}

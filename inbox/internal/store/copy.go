@@ -127,7 +127,11 @@ func (c fileCopies) copy(ctx context.Context, file *foreignFile) {
 
 func (s *shard) openCopy(ctx context.Context, copied content) error {
 	return s.update(ctx, nobody, operation{}, func(t *txn, s *stream) error {
-		return t.openReplySpool(s, copied, spoolRecord{Renewed: t.leaseStart()}, need{size: copied.Size + entryCost})
+		var spool spoolRecord
+		if t.allAreUpgraded() { // the seventh release renews no copy, so beside it the first renewal begins the lease
+			spool.Renewed = t.leaseStart()
+		}
+		return t.openReplySpool(s, copied, spool, need{size: copied.Size + entryCost})
 	})
 }
 

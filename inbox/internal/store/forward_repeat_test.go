@@ -81,3 +81,19 @@ func TestTheCopyOfAFileLastsOnlyAsLongAsItsProcess(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatAnEarlierReleaseMakesHasNoLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := newMemory()
+		p, _ := amongMachines(t, db)
+		if err := p.do(t.Context(), 0, &openCopyCall{copied: content{Body: NewBodyID(), Size: 1 << 20}}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * spoolLease)
+		if _, err := p.Sweep(t.Context()); err != nil {
+			t.Fatal(err)
+		} else if copies, _ := db.size(tableSpool); copies != 1 {
+			t.Error("a sweep has taken a copy that its process cannot renew")
+		}
+	})
+}

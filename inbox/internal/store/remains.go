@@ -56,9 +56,10 @@ func (t *txn) isFreed(s *stream) bool {
 }
 
 // beginFreeing makes the ban of a stream that is being deleted final, if its remains are large. It reports whether the ban is final.
+// The seventh release would lift such a ban, and then hold the inbox for the marks that the stream lacks.
 func (t *txn) beginFreeing(s *stream, past *streamPast) bool {
-	banned := s.Banned && (past == nil || past.ban == t.verdict(banVerdicts, s.id)) // when the caller looked
-	if banned && s.sentRemains()+t.replyRemains(s) >= largeRemains {
+	banned := s.Banned && (past == nil || past.banned && s.newestEntry().Place <= past.place) // when the caller looked, and has sent nothing since
+	if banned && t.allAreUpgraded() && s.sentRemains()+t.replyRemains(s) >= largeRemains {
 		t.save(rosterKey(s.id), &rosterRecord{Ended: s.Expiry})
 	}
 	return t.isFreed(s)

@@ -150,3 +150,36 @@ func TestAFreedStreamsMarksShowNoGoingBack(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// An earlier release would lift the ban, and then take the source's marks for a sign that the store has gone back.
+func TestNoBanIsFinalBesideAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	p, format := amongMachines(t, newMemory())
+	hog := newSource(1)
+	p.flood(hog, 3000)
+	for _, final := range []bool{false, true} {
+		testkit.Must(0, errors.Join(p.Ban(t.Context(), hog.id, true), p.DeleteStream(t.Context(), hog.id, false)))
+		if err := p.Ban(t.Context(), hog.id, false); errors.Is(err, ErrInvalid) != final || (p.send(hog, []byte("again")).Refusal != 0) != final {
+			t.Errorf("with format %d, lifting the ban gives %v", format.Load(), err)
+		}
+		format.Store(formatVersion)
+	}
+}
+
+func TestADeletionFreesAStreamThatWasBannedAsItsCallerLooked(t *testing.T) {
+	t.Parallel()
+	p, hog, ctx := start(t, newMemory(), roomy), newSource(1), t.Context()
+	other := hog.id
+	other[0]++
+	p.flood(hog, 3000)
+	early := testkit.Must(p.StreamNow(ctx, hog.id))
+	testkit.Must(0, p.Ban(ctx, hog.id, true))
+	late := testkit.Must(p.StreamNow(ctx, hog.id))
+	testkit.Must(0, p.Ban(ctx, other, true))
+	for _, asOf := range []AsOf{early, late} {
+		testkit.Must(0, p.DeleteStreamAsOf(ctx, hog.id, false, asOf))
+		if left := p.status().Remembered; (left < largeRemains) != (asOf == late) {
+			t.Errorf("a deletion that knew of the ban (%v) has left %d bytes", asOf == late, left)
+		}
+	}
+}
