@@ -18,6 +18,9 @@ import (
 // AddPeer lets a new machine join, at the HOST or HOST:PORT by which the others will reach it. The zone may be "" unless the inbox has zones.
 // [InvitePeer] also writes what the machine needs. Until it has joined, the call can be repeated.
 func (in *Inbox) AddPeer(ctx context.Context, peer, zone string) error {
+	if err := checkPeerAddress(withPeerPort(peer)); err != nil {
+		return err
+	}
 	return in.changePeers(ctx, func(m plan.Map) (plan.Map, error) { return m.Add(withPeerPort(peer), zoneName(zone)) })
 }
 
@@ -39,7 +42,18 @@ func (in *Inbox) SetPeerZone(ctx context.Context, peer, zone string) error {
 
 // SetPeerAddress tells every machine of another address for one of them.
 func (in *Inbox) SetPeerAddress(ctx context.Context, peer, address string) error {
+	if err := checkPeerAddress(withPeerPort(address)); err != nil {
+		return err
+	}
 	return in.changePeers(ctx, func(m plan.Map) (plan.Map, error) { return m.SetAddress(withPeerPort(peer), withPeerPort(address)) })
+}
+
+// checkPeerAddress refuses one that leads to no other machine, or could be a second spelling of a present one.
+func checkPeerAddress(address string) error {
+	if host, port, _ := net.SplitHostPort(address); net.ParseIP(host).IsUnspecified() || strings.HasPrefix(port, "0") {
+		return fmt.Errorf("%w: %q is not a machine's own HOST:PORT, or its port begins with a zero", errBadRequest, address)
+	}
+	return nil
 }
 
 func zoneName(zone string) string { return strings.ToLower(strings.TrimSpace(zone)) }

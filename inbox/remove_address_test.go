@@ -2,13 +2,14 @@ package inbox
 
 import (
 	"errors"
+	"net"
 	"strings"
 	"testing"
 
 	"lanternpost/internal/testkit"
 )
 
-func TestTheAPIDoesNotRemoveTheMachineAtTheInboxsAddress(t *testing.T) {
+func TestTheAPIRefusesChangesThatCutSourcesOrPeersOff(t *testing.T) {
 	t.Parallel()
 	var first runningPeer
 	for i, c := range copiesOfPeers(t) {
@@ -24,6 +25,12 @@ func TestTheAPIDoesNotRemoveTheMachineAtTheInboxsAddress(t *testing.T) {
 			check(service.AddPeer(t.Context(), testkit.ServerAddress(), ""))
 			if err := service.RemovePeer(t.Context(), first.Peers[0]); !errors.Is(err, errBadRequest) || !strings.Contains(err.Error(), "sources know the inbox as") {
 				t.Errorf("removing it gave %v", err)
+			}
+			_, port, _ := net.SplitHostPort(first.Peers[1])
+			for _, odd := range []string{"0.0.0.0", "127.0.0.1:0" + port} {
+				if !errors.Is(service.AddPeer(t.Context(), odd, ""), errBadRequest) || !errors.Is(service.SetPeerAddress(t.Context(), first.Peers[0], odd), errBadRequest) {
+					t.Errorf("%s is taken for a machine", odd)
+				}
 			}
 		}
 	}

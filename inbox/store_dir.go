@@ -34,6 +34,8 @@ func (c Config) shardDir(shard int) string {
 // embeddedStores returns the most that a process has open. Any machine may come to hold every shard.
 func (c Config) embeddedStores() int { return max(1, c.Shards) }
 
+const othersRights = 0o007
+
 // prepareStoreDir refuses settings under which an empty store would be begun beside the real one.
 func (c Config) prepareStoreDir() error {
 	dir := filepath.Join(c.Dir, storeDir)
@@ -41,6 +43,10 @@ func (c Config) prepareStoreDir() error {
 		return err
 	} else if err := config.MakeDir(dir); err != nil {
 		return err
+	} else if info, err := os.Stat(dir); err == nil && info.Mode()&othersRights != 0 { // as the top of a disk has
+		if err := os.Chmod(dir, info.Mode()&^othersRights); err != nil {
+			c.Logger.Warn("other users of this machine may be able to read the store", "error", err)
+		}
 	}
 	single, err := embedded.FilesIn(vfs.Default, dir)
 	switch {

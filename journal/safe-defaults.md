@@ -14,7 +14,7 @@ A command that runs again and again unattended is not refused where that would l
 | `send` began a conversation unlocked. | Without `--key`, and so for a person, it asks for a passphrase. The page already asks. | A passphrase at each later command. | `TestAConversationThatIsBegunAtATerminalIsLocked` |
 | Delete spared the replies that a codename never confirms. | The page and both commands count them, and offer to withdraw them. | One listing of the replies in a command, and a call for each that is withdrawn. | `TestThePageOffersToWithdrawTheRepliesThatWait`, `TestADeletionOffersToWithdrawTheRepliesThatWait` |
 | `retention` was unlimited. | `init` asks at a terminal, and has no default answer. | One question. | `TestInitAsksForTheRetentionAtATerminal` |
-| Only the command checked that a machine which is to be removed is not the one at the inbox's `address`. | The server checks, for every caller. | The status call that the command made is now the server's. | `TestTheAPIDoesNotRemoveTheMachineAtTheInboxsAddress` |
+| Only the command checked that a machine which is to be removed is not the one at the inbox's `address`. | The server checks, for every caller. | The status call that the command made is now the server's. | `TestTheAPIRefusesChangesThatCutSourcesOrPeersOff` |
 | A container kept the count of syncs on the data's volume. | The image declares a second volume. | Unless it is named, that volume goes with its container, and the count with it. | None, since no test builds the image |
 | A bridge showed entries the address to which its users connect. | It does not start without `--send-from`. | A bridge that is upgraded without it stays down until its operator acts. | `TestABridgeTellsSystemdOnceItForwards` |
 

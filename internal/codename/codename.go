@@ -48,8 +48,14 @@ func Draw() (c Codename) {
 	return c
 }
 
+// mostTyped bounds the work, since one character can stand for 18.
+const mostTyped = 16 << 10
+
 // Parse ignores all but the letters, and their case. It corrects nothing, but may suggest a word.
 func Parse(text string) (c Codename, _ error) {
+	if len(text) > mostTyped {
+		return c, fmt.Errorf("a codename has %d words, and this is far longer%.0w", Length, ErrMistyped)
+	}
 	visible := strings.Map(func(r rune) rune {
 		if unicode.Is(unicode.Cf, r) {
 			return -1

@@ -49,7 +49,8 @@ func TestWordsAreReadAsPeopleTypeThem(t *testing.T) {
 		}
 	}
 	for typed, want := range map[string]string{
-		"": "this has 0", example + " zoom": "this has 8", strings.TrimPrefix(example, "abacus"): "this has 6", example + "s zoom": "this has 8",
+		strings.Repeat("\ufdfa", 10_000): "far longer",
+		"":                               "this has 0", example + " zoom": "this has 8", strings.TrimPrefix(example, "abacus"): "this has 6", example + "s zoom": "this has 8",
 		strings.Replace(example, "lantern", "latnern", 1):  "word 5 is not one that codenames use, so check its spelling. It may be lantern",
 		strings.Replace(example, "abacus", "abakus", 1):    "word 1 is not one that codenames use, so check its spelling. It may be abacus",
 		strings.Replace(example, "pebble", "pebbles", 1):   "It may be pebble",

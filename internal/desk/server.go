@@ -31,7 +31,7 @@ const (
 var errMalformed = errors.New("malformed request")
 
 var refusals = []localpage.Refusal{
-	localpage.Refuse(http.StatusBadRequest, "malformed", errMalformed, reporter.ErrNoColleague, reporter.ErrRevoked),
+	localpage.Refuse(http.StatusBadRequest, "malformed", errMalformed, reporter.ErrNoColleague, reporter.ErrRevoked, reporter.ErrUnanswerable),
 	localpage.Refuse(http.StatusForbidden, "forbidden", inbox.ErrForbidden),
 	localpage.Refuse(http.StatusNotFound, "not_found", inbox.ErrNotFound),
 	localpage.Refuse(http.StatusConflict, "overtaken", reporter.ErrOvertaken, reporter.ErrChanged, errStillSending),

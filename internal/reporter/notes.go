@@ -62,17 +62,17 @@ func isSameNote(a, b Note) bool { return a.Ref == b.Ref && a.Envelope == b.Envel
 // board is the notes, by what they are for. It never changes.
 type board struct {
 	about map[inbox.StreamID][]Note
-	keys  seal.FileKeys
+	keys  seal.HandedKeys
 
 	unopened []Note // those for others
 }
 
 func newBoard(notes []Note) *board {
-	b := &board{about: map[inbox.StreamID][]Note{}, keys: seal.FileKeys{}}
-	for _, note := range slices.Backward(notes) { // so that no later note can spoil a key
-		maps.Copy(b.keys, note.Keys)
-	}
+	b := &board{about: map[inbox.StreamID][]Note{}, keys: seal.HandedKeys{}}
 	for _, note := range notes {
+		for envelope, key := range note.Keys {
+			b.keys[envelope] = append(b.keys[envelope], key)
+		}
 		if note.Envelope == "" {
 			b.unopened = append(b.unopened, note)
 		}
@@ -186,7 +186,7 @@ func (d *Desk) ReadNotes(ctx context.Context) error {
 			}
 		}
 		after = newBoard(notes)
-		again = !maps.EqualFunc(after.keys, keys, bytes.Equal)
+		again = !maps.EqualFunc(after.keys, keys, func(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal) })
 	}
 	if slices.EqualFunc(earlier, notes, isSameNote) {
 		return nil
@@ -203,7 +203,7 @@ func (d *Desk) ReadNotes(ctx context.Context) error {
 	return nil
 }
 
-func (d *Desk) openNote(reply inbox.Reply, handed seal.FileKeys) Note {
+func (d *Desk) openNote(reply inbox.Reply, handed seal.HandedKeys) Note {
 	unopened := Note{Ref: reply.Ref, Subject: seal.SubjectOf(reply.Body)}
 	if unopened.Subject.Is(claimSubject) {
 		unopened.Written = time.Now().UTC().Truncate(time.Second)

@@ -19,6 +19,9 @@ import (
 // ErrNoTip means that nothing shows the key to which a reply would be sealed.
 var ErrNoTip = errors.New("the stream holds no tip that is sealed for you, and an answer needs the key in one")
 
+// ErrUnanswerable means that nothing was sent, and that nothing ever can be.
+var ErrUnanswerable = fmt.Errorf("this source cannot be answered, since it has named a false key for its replies%.0w", ErrNoTip)
+
 // ErrDeleted means that a repeat has sent nothing, and that the source never confirmed the reply.
 var ErrDeleted = errors.New("it was saved earlier under that key, and was deleted before the source confirmed it. To send it again, use another key")
 
@@ -83,7 +86,9 @@ func (t *Thread) tagged(key string, label seal.Label, content io.ReaderAt) (seal
 // is the same in another envelope, and the outcome is that reply's.
 func (t *Thread) answer(ctx context.Context, label seal.Label, content io.ReaderAt, post func(tag string, write func(io.Writer) error) error) error {
 	refusal := t.findAddress(ctx)
-	if address, now := t.address, time.Now(); refusal == nil {
+	if address, now := t.address, time.Now(); refusal == nil && !address.IsUsable() {
+		return ErrUnanswerable
+	} else if refusal == nil {
 		readers, err := t.desk.mayGet(ctx, t.replyReaders(ctx))
 		if err != nil {
 			return err

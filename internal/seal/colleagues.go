@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -20,6 +21,9 @@ const note direction = "note"
 // FileKeys are age's file keys, by the names of their envelopes. Each opens its own envelope, and nothing else.
 type FileKeys map[string][]byte
 
+// HandedKeys are what colleagues have given as file keys, by the names of the envelopes. Any token can post a false one.
+type HandedKeys map[string][][]byte
+
 func nameOf(header []*age.Stanza) string {
 	sum := sha256.New()
 	for _, stanza := range header {
@@ -31,7 +35,8 @@ func nameOf(header []*age.Stanza) string {
 // opener is an age.Identity that falls back on the keys which were handed over, and notes what it has used.
 type opener struct {
 	own    age.Identity
-	handed FileKeys
+	handed HandedKeys
+	start  bytes.Buffer // what has been read until Unwrap, which includes the header
 
 	header    header
 	envelope  string
@@ -41,17 +46,32 @@ type opener struct {
 
 func (o *opener) Unwrap(header []*age.Stanza) (_ []byte, err error) {
 	o.header, o.envelope = header, nameOf(header)
-	if o.fileKey, err = o.own.Unwrap(header); err != nil && o.handed[o.envelope] != nil {
-		o.fileKey, o.wasHanded, err = o.handed[o.envelope], true, nil
+	if o.fileKey, err = o.own.Unwrap(header); err != nil {
+		if at := slices.IndexFunc(o.handed[o.envelope], o.fits); at >= 0 {
+			o.fileKey, o.wasHanded, err = o.handed[o.envelope][at], true, nil
+		}
 	}
 	return slices.Clone(o.fileKey), err
+}
+
+func (o *opener) fits(fileKey []byte) bool {
+	_, err := age.DecryptHeader(o.start.Bytes(), age.NewInjectedFileKeyIdentity(fileKey))
+	return err == nil
+}
+
+// Write takes what is read of the envelope.
+func (o *opener) Write(p []byte) (int, error) {
+	if len(o.handed) > 0 && o.envelope == "" {
+		o.start.Write(p)
+	}
+	return len(p), nil
 }
 
 // FileKey returns the envelope's name, and the key with which a colleague could open it.
 func (o *Opened) FileKey() (name string, key []byte) { return o.opener.envelope, o.opener.fileKey }
 
 // With returns a Key that also opens the envelopes which were handed over.
-func (k *Key) With(handed FileKeys) *Key {
+func (k *Key) With(handed HandedKeys) *Key {
 	with := *k
 	with.handed = handed
 	return &with

@@ -37,6 +37,9 @@ type ReturnAddress struct {
 	recipient string
 }
 
+// IsUsable reports whether anything can be sealed for it, which a point of low order rules out.
+func (a ReturnAddress) IsUsable() bool { return isUsable(a.recipient) }
+
 // OpenTip opens what the inbox holds of a stream, if that stream's source has signed it.
 func (k *Key) OpenTip(from io.Reader, stream message.StreamID, isFile bool) (*Opened, ReturnAddress, error) {
 	o, err := open(from, tip, k.identity, k.handed, stream, isFile)
@@ -72,6 +75,9 @@ type Reply struct {
 	Print    message.Print // the same for every copy
 }
 
+// lastSecond is late in the year 9999, beyond which JSON has no time in any zone.
+const lastSecond = 253_402_000_000
+
 // OpenReply opens a reply, if one of s.Reporters has signed it for this conversation.
 func (s *Source) OpenReply(from io.Reader, isFile bool) (Reply, error) {
 	o, err := open(from, reply, s.ReplyKey, nil, message.IDOfKey(s.Secret.SigningKey().ID()), isFile)
@@ -86,5 +92,5 @@ func (s *Source) OpenReply(from io.Reader, isFile bool) (Reply, error) {
 		return Reply{}, ErrForged
 	}
 	sum := sha256.Sum256(append(o.From[:], o.Tag...))
-	return Reply{o, s.Reporters[i].Name, time.Unix(o.Written, 0), message.Print(sum[:])}, nil
+	return Reply{o, s.Reporters[i].Name, time.Unix(min(max(o.Written, 0), lastSecond), 0), message.Print(sum[:])}, nil
 }

@@ -155,9 +155,9 @@ func (c *carrier) unlessFailed(verdict error) error {
 	return verdict
 }
 
-func open(from io.Reader, d direction, identity reader, handed FileKeys, stream message.StreamID, isFile bool) (*Opened, error) {
+func open(from io.Reader, d direction, identity reader, handed HandedKeys, stream message.StreamID, isFile bool) (*Opened, error) {
 	o := &Opened{direction: d, opener: opener{own: identity, handed: handed}, carrier: &carrier{Reader: from}, sum: sha256.New()}
-	sealed := bufio.NewReader(o.carrier)
+	sealed := bufio.NewReader(io.TeeReader(o.carrier, &o.opener))
 	if intro, _ := sealed.Peek(len(ageIntro)); !IsSealed(intro) {
 		return nil, o.carrier.unlessFailed(ErrUnsealed)
 	}

@@ -81,6 +81,14 @@ func parseRecipient(text string) (age.Recipient, error) {
 	return struct{ age.Recipient }{recipient}, err
 }
 
+func isUsable(text string) bool {
+	recipient, err := parseRecipient(text)
+	if err == nil { // which has checked only the length
+		_, err = recipient.Wrap(make([]byte, 16))
+	}
+	return err == nil
+}
+
 // inHead is how an envelope's head names a recipient. A hybrid one has 2 kB, so its digest stands for it.
 func inHead(recipient string) string {
 	if !isHybrid(recipient) {

@@ -43,12 +43,8 @@ func ParseCard(text string) (Card, error) {
 		return Card{}, bad
 	}
 	name, nameErr := ParseName(parts[0])
-	recipient, recipientErr := parseRecipient(parts[1])
-	if recipientErr == nil { // which has checked only the length
-		_, recipientErr = recipient.Wrap(make([]byte, 16))
-	}
 	signer, signerErr := keys.ParseID(parts[2])
-	if errors.Join(nameErr, recipientErr, signerErr) != nil {
+	if errors.Join(nameErr, signerErr) != nil || !isUsable(parts[1]) {
 		return Card{}, bad
 	}
 	return Card{name, parts[1], signer}, nil
@@ -112,7 +108,7 @@ type Key struct {
 	name     string
 	identity identity
 	seed     crypt.Secret
-	handed   FileKeys
+	handed   HandedKeys
 }
 
 // NewKey makes a reporter's keys.
