@@ -19,6 +19,8 @@ type Circuit interface {
 	Problem() error
 	// Severed reports whether the middles say that they cannot reach the exit.
 	Severed() bool
+	// Repairing reports whether bytes from the exit wait behind some that the path has lost.
+	Repairing() bool
 	// Expired reports whether new traffic belongs on another circuit.
 	Expired() bool
 	// Exit names the exit, and says whether the network offers no other.
@@ -60,6 +62,7 @@ func (direct) Carried() uint64                                { return 0 }
 func (direct) Outstanding() int                               { return 0 }
 func (direct) Problem() error                                 { return nil }
 func (direct) Severed() bool                                  { return false }
+func (direct) Repairing() bool                                { return false }
 func (direct) Expired() bool                                  { return false }
 func (direct) Exit() (keys.ID, bool)                          { return keys.ID{}, true }
 func (direct) ExitIsFull() bool                               { return false }

@@ -24,6 +24,7 @@ type twoProcesses struct {
 	listed, unnamed bool         // whether the consensus names them, and whether welcomes do not
 	silentUpTo      atomic.Int32 // the last connection that answers nothing
 	saveTime        atomic.Int64
+	repairing       atomic.Bool
 	dialTime        time.Duration
 	afterWelcome    func(circuit int, conn net.Conn)
 
@@ -37,10 +38,12 @@ type successorKey struct{}
 type countedCircuit struct {
 	net.Conn
 	direct
-	blames *atomic.Int32
+	blames    *atomic.Int32
+	repairing *atomic.Bool
 }
 
-func (c countedCircuit) Failed() { c.blames.Add(1) }
+func (c countedCircuit) Failed()         { c.blames.Add(1) }
+func (c countedCircuit) Repairing() bool { return c.repairing.Load() }
 
 func (countedCircuit) Succession(ctx context.Context) context.Context {
 	return context.WithValue(ctx, successorKey{}, true)
@@ -90,7 +93,7 @@ func (p *twoProcesses) open(t *testing.T) *Stream {
 		}
 		near, far := net.Pipe()
 		go p.serve(server, muted{delay(far), func() bool { return number <= p.silentUpTo.Load() }}, int(number))
-		return countedCircuit{Conn: near, blames: &p.blames}, nil
+		return countedCircuit{Conn: near, blames: &p.blames, repairing: &p.repairing}, nil
 	}}
 	route.Listed = func(context.Context) (prekeys [][]byte, _ time.Time, _ error) {
 		for _, place := range []string{"a.test:1", "b.test:1"} {
@@ -251,6 +254,20 @@ func TestALongReplyOutlastsAGapThatIsShorterThanItsStartAnew(t *testing.T) {
 		defer inbox.mu.Unlock()
 		if inbox.dials.Load() != 1 || inbox.blames.Load() != 0 || inbox.pings != 0 {
 			t.Errorf("it took %d dials, %d blames and %d pings", inbox.dials.Load(), inbox.blames.Load(), inbox.pings)
+		}
+	})
+}
+
+func TestAReplyThatWaitsBehindALostCellBlamesNoProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inbox := new(twoProcesses)
+		inbox.timeLongReply(t, func(part int) {
+			if inbox.repairing.Store(part >= 2); part == 2 {
+				time.Sleep(20 * time.Second)
+			}
+		})
+		if inbox.dials.Load() != 1 || inbox.blames.Load() != 0 {
+			t.Errorf("it took %d dials and %d blames", inbox.dials.Load(), inbox.blames.Load())
 		}
 	})
 }

@@ -26,6 +26,7 @@ type connection struct {
 	stream  net.Conn
 	reader  *wire.Reader
 	opening time.Duration // how long that took
+	repeats repeats       // under Socket.mu
 
 	// These are set when the socket adopts it.
 	outgoing chan wire.Datagram
@@ -54,7 +55,7 @@ func connect(ctx context.Context, open opener, timeout time.Duration) (*connecti
 			err = reader.Greeting()
 		}
 		if interrupt() && err == nil {
-			return &connection{stream: stream, reader: reader, opening: time.Since(began)}, nil
+			return &connection{stream: stream, reader: reader, opening: time.Since(began), repeats: repeats{}}, nil
 		}
 		_ = stream.Close()
 		if !errors.Is(err, frame.ErrBad) {

@@ -26,6 +26,7 @@ type search struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	waiting chan wire.Datagram // the newest that were written meanwhile
+	repeats repeats            // of those
 }
 
 // keep needs Socket.mu.
@@ -72,7 +73,7 @@ func (s *Socket) beginSearch() {
 	if s.search != nil || s.ctx.Err() != nil {
 		return
 	}
-	h := &search{waiting: make(chan wire.Datagram, queueLength)}
+	h := &search{waiting: make(chan wire.Datagram, queueLength), repeats: repeats{}}
 	h.ctx, h.cancel = context.WithCancel(s.ctx)
 	s.search = h
 	first, rounds, failed := s.next, s.rounds(), make([]chan struct{}, len(s.ways))
@@ -129,6 +130,7 @@ func (s *Socket) found(h *search, c *connection) {
 	s.mu.Lock()
 	wanted, isFirst := s.search == h, s.route == 0
 	if wanted {
+		c.repeats = h.repeats.leave()
 		s.adopt(c, h.waiting)
 	}
 	s.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 
 	"lanternpost/internal/transport/bridge/wire"
 	"lanternpost/internal/transport/frame"
+	"lanternpost/internal/transport/link"
 	"lanternpost/internal/transport/tunnel"
 	"lanternpost/internal/transport/udp"
 )
@@ -173,4 +174,29 @@ func TestNothingFromBeforeAMoveLeavesAfterIt(t *testing.T) {
 			t.Error("the socket has no new route")
 		}
 	})
+}
+
+func TestASlowBridgeIsSentFewCopiesOfAHandshake(t *testing.T) {
+	// Each takes the time to open, and is offered a copy every 1.2 s from its start until 24 s after that.
+	for opening, want := range map[time.Duration][2]int64{4 * time.Second: {6, 8}, 400 * time.Millisecond: {20, 22}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, bridges := withBridges(t, "works")
+			s.ways[0].open = func(ctx context.Context) (net.Conn, error) {
+				time.Sleep(opening)
+				return bridges[0].connect(ctx)
+			}
+			var echoed atomic.Int64
+			go func() {
+				for _, err := s.Read(make([]udp.Datagram, 1)); err == nil; _, err = s.Read(make([]udp.Datagram, 1)) {
+					echoed.Add(1)
+				}
+			}()
+			for began := time.Now(); time.Since(began) < opening+24*time.Second; time.Sleep(1200 * time.Millisecond) {
+				s.Write([]udp.Datagram{{Addr: entry, Data: []byte{link.Version << 4, 1, 2, 3}}})
+			}
+			if got := echoed.Load(); got < want[0] || got > want[1] {
+				t.Errorf("a bridge that opens in %v got %d copies", opening, got)
+			}
+		})
+	}
 }
