@@ -42,7 +42,7 @@ func (m *movingInbox) backUpAndStop() []byte {
 // An interrupted restore leaves such folders too.
 func TestARestoreBringsBackWhicheverFilesAreLost(t *testing.T) {
 	t.Parallel()
-	m := newMovingInbox(t, InitOptions{Shards: 2})
+	m := newQuietInbox(t, InitOptions{Shards: 2})
 	must(RotateKey(m.config.Dir))
 	backup, whole := m.backUpAndStop(), folderOf(m.config.Dir)
 	for lost := range 1 << 5 {

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"lanternpost/internal/testkit"
 )
 
 // TestMain keeps the notes of revocations and the counts of syncs out of the user's own settings.
@@ -11,6 +13,7 @@ func TestMain(m *testing.M) {
 	settings := must(os.MkdirTemp("", "settings"))
 	defer os.RemoveAll(settings)
 	check(os.Setenv("XDG_CONFIG_HOME", settings))
+	testkit.OftenWaits()
 	m.Run()
 }
 

@@ -118,7 +118,9 @@ func TestADeletionOnAFullInboxPassesNoTake(t *testing.T) {
 		return false
 	})
 	expectError(t, a.delete(s), nil)
-	s.expectTips(0)
+	if s.expectTips(0); !met.Load() {
+		t.Error("no Take has met the deletion")
+	}
 }
 
 func TestADeletionWithoutRoomForItsClaimTakesNothing(t *testing.T) {

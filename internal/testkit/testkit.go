@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -40,6 +42,9 @@ func WhileAdvancing(t testing.TB) (_ context.Context, advanced func()) {
 
 // MostlyWaits is for the TestMain of a package whose tests spend their time waiting, so that more of them fit than there are cores.
 func MostlyWaits() { Must(0, flag.Set("test.parallel", "6")) }
+
+// OftenWaits is MostlyWaits for a package that also computes, so that it takes neither its ten minutes on two cores nor fewer threads on many.
+func OftenWaits() { Must(0, flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 4)))) }
 
 // Must panics on an error that no test expects.
 func Must[T any](v T, err error) T {
