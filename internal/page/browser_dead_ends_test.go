@@ -57,7 +57,7 @@ func TestABanIsToldOnceAndPlainly(t *testing.T) {
 	n.call(200, "POST /api/letters", textLetter("the tip"))
 	testkit.Must(0, n.inbox.Ban(t.Context(), n.stream(), true))
 	n.call(202, "POST /api/letters", textLetter("more"))
-	v.visit(n, "Not saved, since the newsroom has blocked")
+	v.visit(n, "It may have arrived before the newsroom blocked")
 	if text := v.MustElement("body").MustText(); strings.Count(text, "Keep your own copy") != 1 || strings.Contains(text, "try again") || strings.Contains(text, "keep Lanternpost running") {
 		t.Errorf("it says %s", text)
 	}

@@ -54,7 +54,7 @@ const adviceOnNoReader = adviceOnFormerKey + ". That sends it under a new key, w
 const adviceOnOverdue = "your messages are held back, since the newsroom has not confirmed its reporters in time. They leave once it has, or you agree to send them all the same"
 
 // adviceOnBan is the same for sending and receiving.
-const adviceOnBan = "the newsroom has blocked this conversation, so it takes no messages and gives no replies. Keep your own copy of all that is not saved"
+const adviceOnBan = "the newsroom has blocked this conversation, so it takes no messages and gives no replies. Keep your own copy of all that is not shown as saved"
 
 // session keeps a conversation's calls running, and a board of what they tell.
 type session struct {

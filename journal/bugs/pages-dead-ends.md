@@ -16,6 +16,8 @@ Status: fixed
 | Ban and Delete were 58 key presses from the last tick. | A link after each ticked box leads there. | `TestBanAndDeleteAreNearAnyTick` |
 | A notice covered the field in use. | Notices move to the window's top meanwhile. | `TestANoticeDoesNotCoverTheFieldInUse` |
 
+A tester of these fixes, a model, found that the blocked letter was first called "Not saved", although its receipt may have been on the way. It now says that it may have arrived, as do the warnings on leaving.
+
 **Cost.** Any tab of the same browser can open the source's page while another has it open, even by a used link. A tab that finds none waits 2 s before it says so.
 A withdrawal's note is news to colleagues. There is none if the source's tips are gone, or if the commands or Delete have withdrawn the reply, and the page says so if the note fails.
 A text's number is its place in the stream, so one that is sent again after a lost receipt still leaves a gap.

@@ -20,7 +20,7 @@ const statuses = {
   lost: "Lost. The newsroom no longer has all of this, so please send it again.",
   unchecked: "This cannot be checked. Ask the newsroom whether it has all of this, or send it again.",
 };
-const statusOf = ({status}) => status === "queued" && state.blocked ? "Not saved, since the newsroom has blocked this conversation." : statuses[status];
+const statusOf = ({status}) => status === "queued" && state.blocked ? "Not known to be saved. It may have arrived before the newsroom blocked this conversation." : statuses[status];
 const failures = {
   sending: "Sending has not worked yet. Lanternpost will try again.",
   receiving: "Replies cannot be fetched just now. Lanternpost will try again.",
