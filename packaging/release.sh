@@ -25,9 +25,11 @@ tar -cf - CHANGELOG.md docs examples bench/scenarios/*/ $beside_code | tar -C "$
 } >"$manual/README.md"
 find "$manual" -name '*.md' -exec perl -pi -e 's{\[([^][]*)\]\((?:\.\./)*journal\b[^)]*\)}{$1}g' {} +
 
-build() { CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X lanternpost/internal/cli.release=$version" -o "$stage/$name/" "$@"; }
+linking="-s -w -X lanternpost/internal/cli.release=$version"
+build() { CGO_ENABLED=0 go build -trimpath -ldflags "$linking" -o "$stage/$name/" "$@"; }
 
-# To stay under 16 MB, a source's program leaves out HTTP/2, which it never speaks, and inlines calls only in the code that each packet passes through.
+# To stay under 16 MB, a source's program leaves out HTTP/2, which it never speaks, packs its functions closely,
+# and inlines calls only in the code that each packet passes through.
 lean="-tags=nethttpomithttp2 -gcflags=all=-l"
 for busy in runtime internal/... sync/... time math/bits encoding/binary crypto/internal/... golang.org/x/crypto/... \
 	lanternpost/internal/base/... lanternpost/internal/transport/... lanternpost/internal/circuit/...; do
@@ -40,7 +42,7 @@ for target; do
 	export GOOS="${target%/*}" GOARCH="${target#*/}"
 	build ./cmd/lanternpost ./cmd/lanternpost-relay
 	# shellcheck disable=SC2086
-	build $lean ./cmd/lanternpost-source
+	build $lean -ldflags "$linking -funcalign=16" ./cmd/lanternpost-source
 	packaging/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES.txt"
 	cp -R "$manual/." "$stage/$name"
 	cp packaging/*.service packaging/alerts.yml "$stage/$name"
