@@ -12,6 +12,7 @@ But a replica that is out [needs both peers' answers](gaps-and-pairs.md) to come
 | L3. A replica that both peers find late steps aside if its entry is stuck, or if nobody is elected. | An election needs its vote, which it gives to no shorter log. |
 
 A follower still steps aside for a late link if the third finds it late too, or cannot lead, or has not taken over within 4 s, as under a leader of an earlier release.
+Each limit counts from [what is usual for a far peer](bugs/far-replica-never-comes-back.md).
 The rules only choose who goes out and when. The [model](moving-seats.md#the-model) lets any two pair at any time once the third's lease has ended, so it is unchanged.
 
 ## Results

@@ -26,4 +26,5 @@ An empty replica that retires now takes the origin of the store that told it, an
   On real processes with an outgoing line of 1 Mbit/s, `bench/blackbox/failover.sh 1 'slow line'` shows it too. In one run the new leaders came after 3.2 to 3.9 s.
   In three runs, a call that writes to every shard took up to 2.6, 3.2 and 7.8 s at the sound machines. That machine's own sources [now leave it](sources-stay-behind-a-slow-line.md).
 - Leases grow with the round trips, up to 6 s, since one that ran out just as the third died would stop the shard. So a death just after a slow spell can cost 7 s (`TestKnownBugReplicasWaitAfterASlowSpell`).
+- A replica whose syncs take about half a second is out at times, so a death can then stop its shard (`TestKnownBugReplicasWaitBesideAVerySlowDisk`).
 - A machine that goes back twice can leave [two rival entries](../gaps-and-pairs.md). Either may have been committed, so the shard waits until one replica is emptied (`TestKnownBugReplicasWaitBetweenTwoRivals`).

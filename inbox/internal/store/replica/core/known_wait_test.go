@@ -62,3 +62,14 @@ func TestKnownBugReplicasWaitBesideASlowLine(t *testing.T) {
 		})
 	}
 }
+
+// Such a replica answers too seldom to keep its lease, or its leader's quorum, at all times.
+func TestKnownBugReplicasWaitBesideAVerySlowDisk(t *testing.T) {
+	inCalmWith(t, 100, func(s *sim, leader, slow, other *machine) {
+		slow.syncTime = 600 * time.Millisecond
+		s.load(30 * time.Millisecond)
+		s.pass(20*time.Second + s.upTo(5*time.Second))
+		pick(s, leader, other).kill()
+		s.expect(s.commits(time.Minute), "one death has stopped the shard")
+	})
+}

@@ -53,7 +53,8 @@ func (r *Replica) tickLateness() {
 	countWhile(!hasWritten && r.idleFor < reportTicks && (r.unwrittenFor > 0 || r.idleFor == 0), &r.unwrittenFor)
 	r.lastCommit = r.log.Commit
 	for _, p := range r.peers {
-		countWhile(r.reaches(p, quickAgain), &p.quickFor)
+		p.tickHabits(r.now)
+		countWhile(r.keepsPace(p, quickAgain), &p.quickFor)
 		if r.now-p.heardAt <= reportTicks {
 			p.lateFor++
 		}
@@ -98,9 +99,9 @@ func (r *Replica) reviewShunning(p *peer) {
 	third := r.other(p)
 	canDoWithout := !r.out && r.reaches(third, lately) && third.stamp.Counts
 	holdsUp := p == r.leftOut || r.leader() == p.id || r.heldUpFor >= stallTicks
-	stalls := r.unwrittenFor >= freshTicks && p != r.leftOut && (!r.reaches(p, lately/4) || r.staysLate(p))
-	isLate := holdsUp && !r.reaches(p, lately) && r.now-p.heardAt <= freshTicks || stalls && r.isSuspect(p) && r.now-p.heardAt <= reportTicks
-	hasMended := !stalls && r.reaches(p, quickAgain) && (!p.hasLapsed || p.quickFor > steadilyTicks)
+	stalls := r.unwrittenFor >= freshTicks+int(p.allowance()/Tick) && p != r.leftOut && (!r.keepsPace(p, lately/4) || r.staysLate(p))
+	isLate := holdsUp && !r.keepsPace(p, lately) && r.now-p.heardAt <= freshTicks || stalls && r.isSuspect(p) && r.now-p.heardAt <= reportTicks
+	hasMended := !stalls && r.keepsPace(p, quickAgain) && (!p.hasLapsed || p.quickFor > steadilyTicks)
 	if p.shunnedAt == 0 && canDoWithout && isLate {
 		p.shunnedAt, p.lateFor, p.hasLapsed = r.uptime(), 0, false
 	} else if p.shunnedAt != 0 && (!canDoWithout || hasMended) {

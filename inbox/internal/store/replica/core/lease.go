@@ -66,6 +66,7 @@ type contact struct {
 	hasLapsed bool             // it has been left out since then
 	quickFor  int              // ticks in which its round trips have been short
 	givenUp   bool             // the operator has let this replica do without its answer
+	habits
 }
 
 // lease is a replica's own.
@@ -171,7 +172,7 @@ func (r *Replica) readStamp(p *peer, s stamp) bool {
 		} else if r.clock-p.backAt > lately && !r.staysLate(p) { // or else it has been away, and these are frames that waited
 			p.delays[1] = max(p.delays[1], age)
 		}
-		if s.Echo-last.Echo > lately/2 { // it has been deaf, and has only just heard this replica
+		if p.noteEcho(s.Echo, r.clock); s.Echo-last.Echo > lately/2 { // it has been deaf, and has only just heard this replica
 			p.patientAt = r.now
 		}
 		p.anchor, p.echo = s.Uptime, s.Echo

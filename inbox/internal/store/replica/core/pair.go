@@ -230,7 +230,7 @@ func (r *Replica) excuses(p *peer) bool {
 // waitsLongFor reports whether a leader would rather do without a peer. One of the two must stay.
 func (r *Replica) waitsLongFor(p *peer) bool {
 	other := r.other(p)
-	return r.leads() && other.stamp.Counts && other.ack != nil && other.ack.GetTerm() == r.log.Term && r.now-r.stalledAt >= stallTicks
+	return r.leads() && other.stamp.Counts && other.ack != nil && other.ack.GetTerm() == r.log.Term && r.now-r.stalledAt >= max(stallTicks, int(2*p.trip()/Tick)+reportTicks)
 }
 
 // isTooLateFor reports whether this replica cannot even hear in time for a leader. After a stall of its own it has just heard,
@@ -240,7 +240,8 @@ func (r *Replica) isTooLateFor(leader *peer) bool {
 	if ID(leader.report.Leader) != leader.id || !r.reaches(leader, max(leastLease, leader.stamp.Lease)) || !r.answers(third) || !third.stamp.Counts && !r.aside {
 		return false
 	}
-	return leader.report.Waits && r.now-leader.patientAt > 2*reportTicks || r.aside && r.slowFor > 0 && !r.reaches(leader, lately)
+	stillWaits := leader.report.Waits && r.now-leader.patientAt > 2*reportTicks && leader.toldAt-leader.patientAt > 3*reportTicks/2
+	return stillWaits || r.aside && r.slowFor > 0 && !r.reaches(leader, lately)
 }
 
 // noteHeard takes an entry that a peer has heard of, perhaps while it did without the third.

@@ -150,3 +150,49 @@ func TestOnlyTheMachineWithTheSlowLineFindsItselfDelayed(t *testing.T) {
 		}
 	})
 }
+
+func TestAFarOrSlowReplicaComesInAgainAndOutlastsADeath(t *testing.T) {
+	t.Parallel()
+	for name, slowDown := range map[string]func(*machine){
+		"550 ms away":     func(m *machine) { m.lag = 275 * time.Millisecond },
+		"700 ms away":     func(m *machine) { m.lag = 350 * time.Millisecond },
+		"950 ms away":     func(m *machine) { m.lag = 475 * time.Millisecond },
+		"syncs in 400 ms": func(m *machine) { m.syncTime = 400 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inCalmWith(t, 10, func(s *sim, leader, a, _ *machine) {
+				far := pick(s, leader, a)
+				if slowDown(far); far.lag > 0 {
+					s.pass(2 * time.Duration(tripTicks) * Tick)
+				}
+				s.load(pick(s, 100*time.Millisecond, time.Second))
+				if s.pass(5 * time.Second); s.chance(0.5) {
+					far.pausedUntil = s.now + 4*time.Second
+				} else {
+					far.kill()
+					s.after(4*time.Second, far.start)
+				}
+				s.pass(20*time.Second + s.upTo(5*time.Second))
+				s.expect(!far.replica.out, "it stays out")
+				x, y := far.others()
+				pick(s, x, y).kill()
+				s.expect(s.commits(15*time.Second), "the two do not go on")
+			})
+		})
+	}
+}
+
+func TestAFollowerStaysInIfItsLeaderDiesAfterOneComplaint(t *testing.T) {
+	t.Parallel()
+	inCalmWith(t, 20, func(s *sim, leader, a, _ *machine) {
+		s.load(20 * time.Millisecond)
+		s.loses = func(from, to *machine, f frame) bool {
+			return from == a && to == leader && f.kind != kindReport || to == a && f.kind != kindReport
+		}
+		s.expect(s.await(2*time.Second, func() bool { return a.replica.peer(leader.id).report.Waits }), "the leader does not wait for it")
+		s.loses = nil
+		leader.kill()
+		s.expect(s.commits(5*time.Second), "the two do not go on")
+	})
+}
