@@ -24,6 +24,24 @@ In steps of 30 s, a message took 183, 187, 209, 221, 225, 220 and 220 µs. So th
 
 That lone inbox saved 87% as much in its last 20 s as in its first. Three runs of slightly earlier builds gave 78, 69 and 83%. It reads its backlog's messages and replies back from Pebble, in the one lane that also saves.
 
+A later run of that load on 32 quiet cores saved 87, 83, 65, 71, 61, 70, 69, 60, 65, 67, 62 and 65 thousand a second. So its last 20 s had 84% of its first 20, and 75% of its best 5 s.
+By the end, the lane spent 2.3 of every 10 s reading replies that their sources had taken, some 12 s after they were saved. Reading those rows on other cores beforehand is left to try. It needs a cache that can be filled while a commit writes.
+
+## What grows in memory
+
+Over ten minutes at 20,000 messages a second, three replicas grew from 4.4 to 7.2 GB. **That is mostly Pebble's caches filling.** Their default `memory` is about 15 GB each, of which the stores may use 2.5.
+In one run of `bench/inbox/replicas.sh users --count 12000` at that rate on 32 cores, two machines had `memory = "2 GiB"`. The figures are MiB, after one minute and after six. All 7.2 million messages arrived once and in order.
+
+| `memory` | Live in Go's heap | All that Go holds | Outside Go | Resident |
+| --- | --- | --- | --- | --- |
+| 2 GiB | 160, 187 | 898, 1,035 | 124, 232 | 1,022, 1,267 |
+| 2 GiB | 156, 190 | 907, 1,067 | 126, 222 | 1,033, 1,289 |
+| The default | 343, 467 | 1,383, 1,471 | 216, 599 | 1,599, 2,070 |
+
+The first two were still growing slowly, towards the collector's limit of 1,163 MiB and the stores' 341. From the second minute to the sixth their CPU rose by 18 and 20%, and the third's by 2%.
+With 384 MiB, 200 users and 3,000 a second, each machine rose from 263 to 272 MiB in nine minutes, and stayed there for the last two. Its heap profiles showed nothing that piles up.
+There the growth in CPU was compaction, by 9% of the whole. Adding replies, whose streams had passed 4,096 keys, grew by 2%. A run with 2 GiB on each machine at 50,000 a second did not end within its time, and left no figures.
+
 ## What must be rewritten
 
 A row that an erasing leaves alone lies in a file of its own time. Its key names its stream, or is listed in that stream's trail. So the file says when the stream sent or got a message, long after that was deleted.

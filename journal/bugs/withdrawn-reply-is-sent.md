@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** Such a key cannot be used again, as was already so once its reply had been saved. It takes the room of any other key.
 
 **Tests.** `TestEmbedded/WithdrawalByKey`.
+
+**During an upgrade,** a shard that the seventh release leads still has this bug, whichever release asks. On real processes it answered `not_found`, and then saved a post under that key.
