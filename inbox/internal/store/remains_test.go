@@ -141,7 +141,9 @@ func TestAFreedStreamsMarksShowNoGoingBack(t *testing.T) {
 	t.Parallel()
 	db := newMemory()
 	p, hog := start(t, db, roomy), newSource(1)
-	p.flood(hog, 3000)
+	if refusal := p.flood(hog, 3000); refusal != 0 {
+		t.Fatal(refusal)
+	}
 	testkit.Must(0, errors.Join(p.Ban(t.Context(), hog.id, true), p.DeleteStream(t.Context(), hog.id, false)))
 	testkit.Must(0, errors.Join(p.Close(), HoldAtStart(t.Context(), db, Copied)))
 	p = start(t, db, roomy)
@@ -156,7 +158,9 @@ func TestNoBanIsFinalBesideAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	p, format := amongMachines(t, newMemory())
 	hog := newSource(1)
-	p.flood(hog, 3000)
+	if refusal := p.flood(hog, 3000); refusal != 0 {
+		t.Fatal(refusal)
+	}
 	for _, final := range []bool{false, true} {
 		testkit.Must(0, errors.Join(p.Ban(t.Context(), hog.id, true), p.DeleteStream(t.Context(), hog.id, false)))
 		if err := p.Ban(t.Context(), hog.id, false); errors.Is(err, ErrInvalid) != final || (p.send(hog, []byte("again")).Refusal != 0) != final {
@@ -171,7 +175,9 @@ func TestADeletionFreesAStreamThatWasBannedAsItsCallerLooked(t *testing.T) {
 	p, hog, ctx := start(t, newMemory(), roomy), newSource(1), t.Context()
 	other := hog.id
 	other[0]++
-	p.flood(hog, 3000)
+	if refusal := p.flood(hog, 3000); refusal != 0 {
+		t.Fatal(refusal)
+	}
 	early := testkit.Must(p.StreamNow(ctx, hog.id))
 	testkit.Must(0, p.Ban(ctx, hog.id, true))
 	late := testkit.Must(p.StreamNow(ctx, hog.id))
