@@ -29,6 +29,12 @@ func (in *Inbox) serveUntilRevoked(handler http.Handler, w http.ResponseWriter, 
 	})
 	defer watching.Wait() // the connection may serve another call next
 	defer end(nil)
+	release, err := in.tokenShares.borrow(ctx, r)
+	if err != nil {
+		newRequest(answer, r).respond(nil, context.Cause(ctx))
+		return
+	}
+	defer release()
 	handler.ServeHTTP(answer, r.WithContext(ctx))
 }
 

@@ -30,6 +30,22 @@ func TestThePageOffersToWithdrawTheRepliesThatWait(t *testing.T) {
 	s.expectReplies("")
 }
 
+func TestADeletionWithdrawsRepliesThatItsReporterCannotRead(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, s := n.seat(alice, true), n.seat(bob, false), n.newSource().send("", "for all")
+	b.check(bob.Card())
+	mark := a.list()[0].Mark
+	testkit.Must(0, b.Thread(s.id).Reply(n.ctx, "1", []byte("his")))
+	claim := testkit.Must(a.Claim(n.ctx, s.id))
+	expectError(t, claim.Delete(n.ctx, s.id, mark, reporter.Also{Withdraw: true}), reporter.ErrChanged)
+	if listed := a.list()[0]; listed.Waiting != 1 {
+		t.Errorf("the dialog would count %d replies", listed.Waiting)
+	}
+	testkit.Must(0, claim.Delete(n.ctx, s.id, a.list()[0].Mark, reporter.Also{Withdraw: true}))
+	s.expectReplies("")
+}
+
 func TestADeletionSaysWhichRepliesItMayNotWithdraw(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)

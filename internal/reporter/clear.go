@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lanternpost/inbox"
 )
@@ -120,7 +121,7 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, also
 	}
 	if err := cmp.Or(refusal, history.unlisted); err != nil {
 		return err
-	} else if own == 0 && waiting != nil && !also.Withdraw {
+	} else if own == 0 && !also.Withdraw && slices.ContainsFunc(history.Entries, func(e Entry) bool { return e.isWaiting() && e.Hidden == nil }) {
 		return ErrOnlyWaiting
 	} else if err := t.FinishDeleting(ctx, others); err != nil || waiting == nil || !also.Withdraw {
 		return err
@@ -137,7 +138,7 @@ func (h History) waiting() (replies []inbox.Reply) {
 	return replies
 }
 
-// Waiting returns the replies that this reporter can read, and that the source has not confirmed.
+// Waiting returns the replies that the source has not confirmed, whether this reporter can read them or not.
 func (t *Thread) Waiting(ctx context.Context) ([]inbox.Reply, error) {
 	var h History
 	if t.addAnswers(ctx, &h, true); h.Unread != nil && !isDamage(h.Unread) {

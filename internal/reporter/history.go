@@ -60,7 +60,7 @@ type Author struct {
 
 func (e Entry) isRejected() bool { return errors.Is(e.Hidden, seal.ErrRejected) }
 
-func (e Entry) isWaiting() bool { return e.Kind == KindReply && e.Hidden == nil && !e.Reply.Taken }
+func (e Entry) isWaiting() bool { return e.Kind == KindReply && !e.Reply.Taken }
 
 // IsNewsTo reports whether an entry is unread until the reporter has seen it.
 func (e Entry) IsNewsTo(reporter string) bool {
@@ -85,11 +85,11 @@ type History struct {
 	textBytes int
 }
 
-// Mark names the tips that a deletion would take, and the replies and notes that the reporter can read beside them.
+// Mark names the tips that a deletion would take, the replies that it may withdraw, and the notes beside them.
 func (h History) Mark() string {
 	sum := sha256.New()
 	for _, e := range h.Entries {
-		if e.isOwn || e.Kind == KindNote || e.Hidden == nil && e.Kind != KindUnsent {
+		if e.isOwn || e.Kind == KindNote || e.Kind == KindReply || e.Hidden == nil && e.Kind != KindUnsent {
 			fmt.Fprintln(sum, e.Kind, e.Ref)
 		}
 	}

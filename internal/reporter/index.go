@@ -23,7 +23,7 @@ import (
 
 const (
 	// indexRules rises when more is worked out from a stream or a note, so that an older index is read anew.
-	indexRules = 1
+	indexRules = 2
 	// savingPatience ends the wait for a program that was stopped while it saved.
 	savingPatience = 10 * time.Second
 	savingLock     = "saving"
