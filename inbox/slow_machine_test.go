@@ -143,10 +143,11 @@ func TestTheDefaultMemoryCoversTheConnections(t *testing.T) {
 	}
 }
 
-func TestBehindASlowLineOnlySourcesThatWaitAreSentAway(t *testing.T) {
+func TestBehindASlowLineOnlySourcesThatWaitAreSentAwayAndOnlyOnce(t *testing.T) {
 	t.Parallel()
 	r, db := oneOfSeveral(t)
-	idle, waiting := r.rawHello(r.newState()), r.rawHello(r.newState())
+	state, sent := r.newState(), map[leaver]bool{}
+	idle, waiting := r.rawHello(r.newState()), r.rawHello(state)
 	defer idle.Close()
 	defer waiting.Close()
 	r.expect(idle, message.KindMark, message.KindWelcome)
@@ -157,11 +158,17 @@ func TestBehindASlowLineOnlySourcesThatWaitAreSentAway(t *testing.T) {
 	check(message.WriteFrames(waiting, messageFrame([]byte("text"))))
 	r.eventually("one waits", func() bool { return r.sessionsThat(func(s *session) bool { return s.saving }) == 1 })
 	moved := &r.metrics.refusals[message.ErrMoved]
-	if r.sendWaitingAway(); moved.Load() != 0 {
+	if r.sendWaitingAway(sent); moved.Load() != 0 {
 		t.Fatal("it is sent away with nowhere to go")
 	}
 	r.onAnnounce(0, presence{name: "other", place: "other.test:1", load: 1 << 20, room: 1}.String())
-	if r.sendWaitingAway(); moved.Load() != 1 {
-		t.Errorf("%d have been sent away", moved.Load())
+	if r.sendWaitingAway(sent); moved.Load() != 1 {
+		t.Fatalf("%d have been sent away", moved.Load())
+	}
+	back := r.rawHello(state)
+	defer back.Close()
+	r.eventually("it waits again", func() bool { return r.sessionsThat(func(s *session) bool { return s.saving && !s.ended }) == 1 })
+	if r.sendWaitingAway(sent); moved.Load() != 1 {
+		t.Error("one that has come back is sent away again")
 	}
 }
