@@ -8,7 +8,7 @@ Does it lose nothing when it gains machines in mid-run, and then loses a zone's 
 One machine has neither the cores nor the open files, and cannot cut a zone's power. A process on these machines may open 20,000 files, so 27 must be left after the loss. The smallest cluster thus has 30 inbox machines, and 42 after it has grown.
 Eight small machines rehearse the commands first.
 
-**It carries the load and loses nothing, but misses the p99 while machines change.** [Run I](#run-i) is the latest. In runs A to D, shards fell behind for good.
+**It carries the load and loses nothing, but misses the p99 while machines change.** [Run J](#run-j) is the latest. In runs A to D, shards fell behind for good.
 
 ## Method
 
@@ -196,9 +196,26 @@ The question was written before its cluster. It is run H's, with that rule taken
 | Cores that the inbox used | 60 to 64 | 77 to 101 | 70 to 71 | 72 to 73 | 60 to 71 | 78 to 126 |
 | Cores that the hosts took | 19 to 24 | 25 to 30 | 22 to 30 | 24 to 25 | 12 to 14 | 17 to 23 |
 
+## Run J
+
+The question was written before its cluster. Do [the rules for slow commits](bugs/slow-commits-starve-busy-streams.md) and the quicker relief of a starved machine shorten run I's waits, and does the check still pass now that no stream moves in mid-text? The machines and commands are run E's.
+
+**The steady waits and the zone's loss now meet their goals, and the start and the moves do not.** This single run of d56460f8 cost 63 core-hours. All 30.0 million messages arrived once and in order, and the services checked 68,311 files.
+Its hosts took a third as much as run I's, so the two do not say how much of the gain is the code's.
+
+| Run J, in each 10 s | First 30 s | Next 50 s | Growing, 20 s | Next 120 s | The zone's loss, 20 s | It is away, 30 s | It returns, 30 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Receipts' median, ms, as the mean of the users' machines | 27 to 66 | 22 to 25 | 30 to 34 | 19 to 23 | 24 to 123 | 30 to 39 | 27 to 76 |
+| Receipts that took 250 ms or more, % | 1.5 to 10 | 0 to 0.5 | 2.7 to 3.8 | 0 to 0.7 | 16 to 29 | 0.4 to 5.6 | 0.6 to 12 |
+| The longest wait, s | 3.6 | 0.7 | 2.1 | 0.6 | 4.5 | 2.6 | 2.5 |
+| Cores that the inbox used | 67 to 77 | 64 to 65 | 87 to 91 | 72 to 75 | 66 to 82 | 61 to 66 | 77 to 128 |
+| Cores that the hosts took | 7 to 8 | 5 to 8 | 6 to 9 | 9 to 16 | 6 to 10 | 4 to 7 | 11 to 14 |
+
+Nine copies left machines that were slow, and 34 moved for balance.
+
 ## What stands in the way
 
-- **Moving copies and streams.** Growth and the zone's return each take 30 to 60 more cores for a while, and make up to a third of the receipts late. We did not measure the copies apart from the streams' handshakes.
-- **A machine that starves at once** still holds up its shards for 20 s, since each commit waits for all three replicas, and its copies move only after 30 s.
-- **The zone's loss.** The slowest receipt took 7.3 s, where the goal is 5.
+- **Moving copies and streams.** Growth and the zone's return each take 25 to 60 more cores for a while, and make 3 to 12% of the receipts late. We did not measure the copies apart from the streams' handshakes.
+- **The first 30 s,** in which the whole load arrives at once. We did not trace those waits.
+- **A machine that starves at once** holds up its shards until its copies move, since each commit waits for all three replicas.
 - **Crowded hosts.** No run had every machine keep its CPU, and a test beforehand does not find those that will lose it.
