@@ -153,7 +153,7 @@ Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363f
 
 | Seen as | Cause | Now |
 | --- | --- | --- |
-| `TestWatchersHearOfAnOutageThatTheCircuitOutlasts` found its client ready. It was the one failure of `go test ./...` on two cores, which took 31 minutes. | The product. A client that is stopped nearly all the time [did not call itself offline](bugs/own-pause-accuses.md). | Mended. |
+| `TestWatchersHearOfAnOutageThatTheCircuitOutlasts` found its client ready. It was the one failure of `go test ./...` on two cores, which took 31 minutes. | The product. A client that is stopped nearly all the time, or whose entry is short of CPU, [did not call itself offline](bugs/own-pause-accuses.md). | Mended. |
 | `TestABackupChangesTheNumberOfMachines` and `TestABackupNeverDecidesThePeers` ran out of their minute | The disk's queue. They make 3,400 and 1,750 syncs, mostly in turn, with 2 s and 0.6 s of CPU. With 30 ms added to each sync, the first failed as it had, and the second took 52 s. With eight copies on two cores, and pauses of up to 1.5 s, each passed 64 runs of 64. | Beside other tests their folders are in memory. CI runs them on the disk too, in the step `disk`. Their limits are the same. |
 | `TestNobodyOnTheOtherMachinesNoticesAFailover` ran out of time | Not found. With six copies on two cores, the longest of its waits took 6.6 s of its 30. With its whole process stopped for up to 2.5 s every few seconds, the longest took 18 s. Some of those runs failed in another way: a call that had waited its 5 s for a leader said so, truly. | Unchanged. |
 | `TestEachLossIsExactAndNothingArrivesTwice` failed on seed 554, and on five more of 2,000 | The test's oracle. [The rule](unchecked-after-an-upgrade.md) lets a source call a text unchecked beside a skipped place that it has never seen, or if its marks cover a text that a backup brought back. The oracle knew neither. In two seeds it also expected word of a loss, although the store held those texts under earlier numbers. | It knows those cases, and passes 2,000 seeds. Five of the six are played by default. |
@@ -162,4 +162,4 @@ Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363f
 | The inbox's tests took 487 s on two cores, of the 600 that `go test` allows | They waited for half of that time, two at once. | At least four run at once. With five they took 284 s. |
 | A test changed a file in the repository | Its inbox had no folder, and so kept its masthead beside the tests, where every other such inbox read it. | It has a folder. |
 
-`TestExitProcessKeepsToItsMemoryUnderHostileClients` passed 24 of 24 runs, four at a time on two shared cores, and later 64 of 64, eight at a time on one or four cores. So its failure is still not traced. In one of those runs the exit refused a circuit while it held only 301, because its loop had been over 250 ms late. That is its rule for a short CPU, and is the likely cause.
+`TestExitProcessKeepsToItsMemoryUnderHostileClients` passed 24 of 24 runs, four at a time on two shared cores, and later 64 of 64, eight at a time on one or four cores. So its failure is still not traced. In one of those runs the exit refused a circuit while it held only 301, because its chat had been held back, as it is on a short CPU. That is the likely cause.

@@ -14,6 +14,8 @@ That put off the client's word that it is offline too, so on a crowded machine a
 
 That word still waited until the entry had been found late, which takes 600 ms of running. A client that was stopped nearly all the time so stayed ready, while its stream blamed the middles. `TestWatchersHearOfAnOutageThatTheCircuitOutlasts` failed for that on crowded machines. The clock now counts from the first unanswered packet. Our first guess was that the word came and went, and pauses with half a second of running between them showed nothing.
 
+The test then failed again, for a second cause. An entry that is short of CPU may answer 800 ms late, which also put the word off, to 4.2 s, where a stream shows trouble at 4. So the link now keeps one time with no allowance for anything, which only the client's status reads (`TestAUserIsCalledOfflineInTimeThoughItsEntrySheds`). That replaces both earlier mends.
+
 **Cost.** A node that is stopped notices a dead peer later, by the length of its pauses.
 
 **Tests.** `TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence`, `TestAClientsOwnPausePutsOffItsTestOfAnotherEntry`, and the case `mostly stopped` of the watchers' test, which failed 8 runs of 8 before and none of 48 after.

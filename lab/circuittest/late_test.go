@@ -4,11 +4,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternpost/internal/base/reason"
 	"lanternpost/internal/transport/udp"
+	"lanternpost/lab/netem"
 )
 
 // slowProcessor makes its reader spend time on each packet: enough for 41 Mbit/s of payload.
@@ -64,6 +66,25 @@ func TestRelayShortOfCPUShedsBulkAndKeepsChatQuick(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A stream shows trouble after 4 s, by when its client must know.
+func TestAUserIsCalledOfflineInTimeThoughItsEntrySheds(t *testing.T) {
+	t.Parallel()
+	specs := spread(Standard(400, 1))
+	specs[0].Wrap = func(s udp.Socket) udp.Socket { return slowProcessor{s} }
+	Simulate(t, specs, func(t *testing.T, n *Network) {
+		n.uploadFor(t, 10, 14*time.Second)
+		s := n.newSource(t, n.hostInbox(new(atomic.Bool)))
+		for range 5 {
+			time.Sleep(time.Second)
+			s.send(t, time.Minute)
+		}
+		s.line.Set(netem.Settings{Mbit: 100, CutIn: true, CutOut: true})
+		if s.send(t, 3700*time.Millisecond) || !s.user.Offline() {
+			t.Error("the user is not offline")
+		}
+	})
 }
 
 func TestExitRefusesCircuitsThatItHasNoDescriptorFor(t *testing.T) {

@@ -25,7 +25,6 @@ const (
 // may be the user's own, so some other relay must answer, and the entry must then miss another ping.
 type absence struct {
 	silence.Wait
-	excused                 time.Duration // the client's own pauses before it was noticed, which its streams have waited all the same
 	noticedAt, challengedAt clock.Time
 	othersTook              time.Duration // to answer
 }
@@ -67,7 +66,7 @@ func (g *guard) problem() reason.Code {
 // Problem says why no entry serves the user's circuits, or returns nil.
 func (u *User) Problem() (problem error) {
 	u.client.locked(func() {
-		if i := slices.IndexFunc(u.guards, (*guard).strandsCircuits); i >= 0 {
+		if i := slices.IndexFunc(u.guards, (*guard).seemsOffline); i >= 0 {
 			problem = &reason.Error{Code: u.guards[i].problem()}
 		}
 	})
@@ -77,27 +76,22 @@ func (u *User) Problem() (problem error) {
 // Offline reports whether the user's circuits are waiting for an entry, and none answers.
 func (u *User) Offline() bool { return u.Problem() != nil }
 
+// seemsOffline goes by the clock alone, as streams do. It is only for the user's eyes, so it needs no proof that the entry is late.
+func (g *guard) seemsOffline() bool {
+	return g.strandsCircuits() || g.link != nil && g.link.Unanswered() >= offlineAfter && g.hasCircuitsInUse()
+}
+
 func (g *guard) strandsCircuits() bool {
-	if g.unansweredFor() < offlineAfter {
-		return false
-	}
+	return g.silent() && g.user.client.endpoint.Now()-g.absence.Since >= offlineAfter && g.hasCircuitsInUse()
+}
+
+func (g *guard) hasCircuitsInUse() bool {
 	for _, c := range g.circuits {
 		if !c.spare() {
 			return true
 		}
 	}
 	return false
-}
-
-// unansweredFor goes by the clock, as streams do. So it also counts a silence that only the client's own pauses keep from being late.
-func (g *guard) unansweredFor() time.Duration {
-	switch {
-	case g.silent():
-		return g.user.client.endpoint.Now() - g.absence.Since + g.absence.excused
-	case g.link != nil && g.link.Silence() > 0 && g.link.Excused() > 0:
-		return g.link.Silence() + g.link.Excused()
-	}
-	return 0
 }
 
 // waitOnLink returns the wait for the answer that the entry owes on its link, or would if it were asked now.
@@ -140,7 +134,7 @@ func (g *guard) beginSilence(w silence.Wait, now clock.Time) {
 	if w.PutOff(now + silence.EntryLate); g.link.PeerIsShortOfCPU() {
 		w.PutOff(w.Since + silence.Slowest)
 	}
-	g.absence = absence{Wait: w, noticedAt: now, excused: g.link.Excused()}
+	g.absence = absence{Wait: w, noticedAt: now}
 	for _, c := range g.sortedCircuits() { // the link repairs its own losses, and resends would only pile up in it
 		c.Stream.Postpone(now + onion.Lease)
 	}

@@ -148,7 +148,7 @@ func (g *guard) Wake(now clock.Time) {
 	}
 	g.checkAbsence(now)
 	g.troubled() // which dates a loss
-	if offline := g.strandsCircuits(); offline != g.toldOffline {
+	if offline := g.seemsOffline(); offline != g.toldOffline {
 		g.toldOffline = offline
 		u.client.onChange()
 	}

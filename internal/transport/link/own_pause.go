@@ -1,10 +1,6 @@
 package link
 
-import (
-	"time"
-
-	"lanternpost/internal/base/clock"
-)
+import "time"
 
 // A node that misses its own deadline by this much has not been running.
 const leastOwnPause = 200 * time.Millisecond
@@ -22,7 +18,7 @@ func (e *Endpoint) advance() {
 	e.pausedUntil = e.now - 1 // a silence is never zero
 	for _, l := range e.links {
 		if l.repair.probes > 0 {
-			l.repair.excuse(min(l.repair.silentSince+pause, e.pausedUntil))
+			l.repair.silentSince = min(l.repair.silentSince+pause, e.pausedUntil)
 		}
 	}
 }
@@ -30,11 +26,10 @@ func (e *Endpoint) advance() {
 // Paused returns for how long the node has been stopped, in all.
 func (e *Endpoint) Paused() time.Duration { return e.paused }
 
-// excuse lets the silence begin no sooner than a time.
-func (r *repair) excuse(until clock.Time) {
-	r.excused += max(until-r.silentSince, 0)
-	r.silentSince = max(r.silentSince, until)
+// Unanswered is Silence by the clock, with no allowance for the node's pauses or a busy peer. Any packet starts it anew, since a slow line keeps answering.
+func (l *Link) Unanswered() time.Duration {
+	if !l.Open() || l.repair.probes == 0 {
+		return 0
+	}
+	return l.endpoint.now - max(l.repair.unansweredSince, l.heardAt)
 }
-
-// Excused returns how much of the node's own pauses Silence leaves out.
-func (l *Link) Excused() time.Duration { return l.repair.excused }

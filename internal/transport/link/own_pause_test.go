@@ -27,7 +27,7 @@ func TestANodeDoesNotTakeItsOwnPauseForItsPeersSilence(t *testing.T) {
 			r.server.do(func() { silence = r.server.link.Silence() })
 			if before > 0 { // otherwise the cell leaves only after the pause
 				r.server.do(func() {
-					within(t, "the silence with the pause, in s", (silence + r.server.link.Excused()).Seconds(), 3.9, 4.5)
+					within(t, "the silence with the pause, in s", r.server.link.Unanswered().Seconds(), 3.9, 4.5)
 				})
 			}
 			within(t, "the silence in s", silence.Seconds(), after.Seconds(), (before+after).Seconds()+0.5)
