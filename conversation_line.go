@@ -28,6 +28,7 @@ type line struct {
 	steps        atomic.Uint64                   // of the stream's headway, at the last look
 	failed       atomic.Bool                     // a wait that sends has, so its circuits may still hold a part of a letter
 	forbidden    atomic.Bool                     // it did so because the letter must not leave
+	unanswered   atomic.Bool                     // it gave up on a sealed letter, so the line may have died
 	address      func() (message.Address, error) // the conversation's, at present
 	stopWatching func()
 	following    sync.WaitGroup
@@ -173,7 +174,7 @@ func (l *line) moved() bool {
 func (l *line) close() {
 	// A tunnel serves other circuits too, and is soon empty if it works. But a line that has just died looks the same, which matters for a sealed letter.
 	core := l.source.client.core
-	mayBeStuck := l.failed.Load() && (l.forbidden.Load() || l.source.client.user.Offline() || core.gate.guards(l) && core.routes != nil && core.routes.Tunnelled())
+	mayBeStuck := l.failed.Load() && (l.forbidden.Load() || l.source.client.user.Offline() || l.unanswered.Load() && core.routes != nil && core.routes.Tunnelled())
 	_ = l.Close()                                          // each delivery has had its say
 	if l.failed.Load() && l.inner.Recall() && mayBeStuck { // nothing watches for a dropped key from now on
 		core.dropBuffered()

@@ -125,8 +125,13 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	permitted, forbid := context.WithCancelCause(ctx)
 	defer forbid(nil)
 	check, gate := l.file.Permit(letters...), &l.source.client.core.gate
-	if letters != nil && len(l.file.Reporters) > 0 {
-		check = gate.guard(l, check)
+	isSealed := letters != nil && len(l.file.Reporters) > 0
+	if core := l.source.client.core; isSealed {
+		check = gate.guard(l, check, func() {
+			if l.inner.Recall() {
+				core.dropBuffered()
+			}
+		})
 	}
 	var done atomic.Bool
 	permit := func() error {
@@ -145,6 +150,7 @@ func (l *line) whilePermitted(ctx context.Context, letters []*conversation.Sendi
 	l.inner.SetPermit(permit)
 	err := l.patience.Limit(permitted, func() bool { return permit() == nil && l.moved() }, send)
 	l.failed.Store(err != nil)
+	l.unanswered.Store(isSealed && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)))
 	if done.Store(err == nil); err == nil {
 		gate.release(l)
 	}

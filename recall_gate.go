@@ -28,8 +28,10 @@ type permitGate struct {
 type permit func() (message.Address, error)
 
 type gatedPermit struct {
-	check permit
-	held  atomic.Pointer[time.Time]
+	check     permit
+	recall    func()
+	held      atomic.Pointer[time.Time] // nil while the line's circuits hold nothing that was written under it
+	recalling bool                      // under the gate's lock
 }
 
 func (p *gatedPermit) ask() (message.Address, error) {
@@ -42,19 +44,14 @@ func (p *gatedPermit) ask() (message.Address, error) {
 }
 
 // guard heeds a line's permit until release. The line asks through what it returns, so that the gate need not.
-func (g *permitGate) guard(l *line, check permit) permit {
-	gated := &gatedPermit{check: check}
+// If the gate finds that it fails, it has the letter recalled, since the call may be busy, and the client's other circuits wait meanwhile.
+func (g *permitGate) guard(l *line, check permit, recall func()) permit {
+	gated := &gatedPermit{check: check, recall: recall}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.permits[l] = gated
 	g.count.Store(int64(len(g.permits)))
 	return gated.ask
-}
-
-func (g *permitGate) guards(l *line) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.permits[l] != nil
 }
 
 func (g *permitGate) release(l *line) {
@@ -71,6 +68,15 @@ func (g *permitGate) Write(batch []udp.Datagram) {
 	}
 }
 
+func (g *permitGate) recall(gated *gatedPermit) {
+	before := gated.held.Load()
+	gated.recall()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	gated.held.CompareAndSwap(before, nil)
+	gated.recalling = false
+}
+
 func (g *permitGate) isOpen() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -79,9 +85,13 @@ func (g *permitGate) isOpen() bool {
 		return true
 	}
 	for _, gated := range g.permits {
-		if held := gated.held.Load(); held == nil || now.Sub(*held) < permitLife { // until it has held, nothing is written
+		if held := gated.held.Load(); held == nil || now.Sub(*held) < permitLife {
 			continue
+		} else if gated.recalling {
+			return false
 		} else if _, err := gated.ask(); err != nil {
+			gated.recalling = true
+			go g.recall(gated) // which needs the lock that the writer has
 			return false
 		}
 	}

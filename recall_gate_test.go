@@ -24,7 +24,8 @@ func TestNothingLeavesOnAPermitThatIsOlderThanTheWaitOfADrop(t *testing.T) {
 			var refusal error
 			socket, sender, asked := new(countingSocket), new(line), 0
 			gate := &permitGate{Socket: socket, permits: map[*line]*gatedPermit{}}
-			ask := gate.guard(sender, func() (message.Address, error) { asked++; return message.Address{}, refusal })
+			recalled := make(chan struct{})
+			ask := gate.guard(sender, func() (message.Address, error) { asked++; return message.Address{}, refusal }, func() { <-recalled })
 			leaves := func() bool {
 				before := socket.writes
 				gate.Write(nil)
@@ -44,8 +45,10 @@ func TestNothingLeavesOnAPermitThatIsOlderThanTheWaitOfADrop(t *testing.T) {
 			leaves()
 			if time.Sleep(conversation.RecallTime - phase); leaves() {
 				t.Errorf("after a write at %v, the letter leaves for the dropped key", phase)
-			} else if gate.release(sender); !leaves() {
-				t.Error("the client stays mute after the recall")
+			}
+			close(recalled)
+			if synctest.Wait(); !leaves() {
+				t.Error("the client's other letters wait for that call to end")
 			}
 		})
 	}

@@ -115,4 +115,11 @@ func TestADeletionOffersToWithdrawTheRepliesThatWait(t *testing.T) {
 			t.Errorf("after `%s delete` the source gets %s", role, got)
 		}
 	}
+
+	n.run("", "send", "-i", "invitation.txt", "again")
+	stream := n.run(`\n([0-9a-f]{16}) `, "reporter", "list")[1]
+	n.run("again", "reporter", "read", stream)
+	n.run("", "inbox", "reply", stream, "--file", "alice.card", "Not hers.")
+	n.run("Left 2 replies.*operator run", "reporter", "delete", stream, "--yes")
+	n.fails("replies stay, which only their writers or the inbox's operator", "reporter", "delete", stream, "--yes", "--withdraw")
 }

@@ -3,6 +3,8 @@ package library_test
 import (
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -67,6 +69,37 @@ func TestATunnelKeepsNothingOfASealedLetterWhoseCallIsCancelled(t *testing.T) {
 			t.Fatal("it was sent")
 		}
 	})
+}
+
+func TestCancellingASealedLetterCostsAnotherConversationInItsTunnelNothing(t *testing.T) {
+	t.Parallel()
+	phone, ctx := new(radio), testkit.Context(t)
+	phone.noUDP.Store(true)
+	cancelled := newSealedPost(t)
+	cancelled.client = newClient(t, phone.attach)
+	other := *cancelled
+	other.cfg.Path += "2"
+	brief, cancel := context.WithCancel(ctx)
+	cancelled.cfg.OnProgress = func(progress lanternpost.Progress) {
+		if progress.Done > 0 {
+			cancel()
+		}
+	}
+	path := filepath.Join(t.TempDir(), "big")
+	testkit.Must(0, os.WriteFile(path, testkit.Random(4<<20), 0o600))
+	upload := func() lanternpost.Letter {
+		return lanternpost.Letter{Key: testkit.NewKey(), Files: []lanternpost.Enclosure{{Path: path}}}
+	}
+	talk, sent := other.open(), make(chan error, 1)
+	go func() { sent <- talk.Send(ctx, upload(), nil) }()
+	if cancelled.open().Send(brief, upload(), nil) == nil {
+		t.Error("the cancelled letter was saved")
+	}
+	if err := <-sent; err != nil {
+		t.Error(err)
+	} else if held := other.held(); len(held) != 1 {
+		t.Errorf("the other conversation has %d files", len(held))
+	}
 }
 
 // expectEmptiedTunnels has send write a letter to a tunnel whose line it has cut.

@@ -9,7 +9,7 @@ import (
 // If it fails, that connection ends with nothing more written. nil permits all.
 func (s *Stream) SetPermit(permit func() error) { s.permit.Store(&permit) }
 
-// Recall follows Close. It drops what was written under a permit and is still in a circuit, which would otherwise deliver it whenever it can.
+// Recall follows Close, or a failure of the permit. It drops what was written under a permit and is still in a circuit, which would otherwise deliver it whenever it can.
 // It reports whether there was any.
 func (s *Stream) Recall() (held bool) {
 	s.holders.mu.Lock()

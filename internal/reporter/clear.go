@@ -147,6 +147,12 @@ func (t *Thread) Waiting(ctx context.Context) ([]inbox.Reply, error) {
 	return h.waiting(), nil
 }
 
+// Wrote reports whether a reply is this reporter's, and so can be withdrawn even once the tips are gone.
+func (t *Thread) Wrote(reply inbox.Reply) bool {
+	_, author, _ := t.OpenReply(reply)
+	return author.By == t.desk.Name() && !author.Former
+}
+
 // Withdraw returns those of some replies that the inbox refuses to give up. Call it before the tips go, since a colleague's reply takes their proofs.
 func (c *Claim) Withdraw(ctx context.Context, t *Thread, replies []inbox.Reply) (refused []inbox.Reply, _ error) {
 	for _, reply := range replies {

@@ -17,11 +17,11 @@ A key that a masthead revokes is safe from all three ways, since [the inbox save
 
 **Cost.** The client's other circuits then wait for a new tunnel. An observer sees resets where it saw clean ends, on a bridge's connection too.
 
-**A suspended program.** A client now sends no datagram while a sealed letter is under way whose keys it has not looked at for 2.4 s, which is less than the three seconds for which a drop waits. It looks first, and stays mute until the letter is recalled if the key has gone (`TestNothingLeavesOnAPermitThatIsOlderThanTheWaitOfADrop`).
+**A suspended program.** A client now sends no datagram while a sealed letter is under way whose keys it has not looked at for 2.4 s, which is less than the three seconds for which a drop waits. It looks first, and if the key has gone it recalls the letter before it sends again. The first form left that to the call, and a model that read it saw that a busy call would silence the app's other conversations (`TestNothingLeavesOnAPermitThatIsOlderThanTheWaitOfADrop`).
 On real programs that were stopped in mid-upload, the link sent one packet as it resumed, before the call had looked, and that packet is now dropped. In five runs of 67f89e29, nothing of it was seen to reach the inbox.
 The cost is one atomic load for each batch, and a lock while a sealed letter is under way. Only after a pause does the link itself look at the file.
 
-**A cancelled call.** One that still had a part of a sealed letter in a circuit now closes its tunnels, even if the line is not yet seen to be down (`TestATunnelKeepsNothingOfASealedLetterWhoseCallIsCancelled`). Over TLS or a bridge, the next call then waits for a new connection.
+**A cancelled call.** One that is cancelled or times out with a part of a sealed letter in a circuit now closes its tunnels, even if the line is not yet seen to be down (`TestATunnelKeepsNothingOfASealedLetterWhoseCallIsCancelled`). Over TLS or a bridge, the next call and the client's other conversations then wait for a new connection, and lose nothing (`TestCancellingASealedLetterCostsAnotherConversationInItsTunnelNothing`).
 
 **Why the rest stays.** A datagram that the system has taken cannot be called back, since a recall travels behind the letter. Nor can what a proxy or a transport's program has taken, or what a suspended program has written to a TCP connection.
 A link also keeps the cells of an attempt that its circuit had given up before the call failed.

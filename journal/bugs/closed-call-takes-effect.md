@@ -62,4 +62,6 @@ The deadline is by a clock of the called process, which every answer shows. `Rem
 It costs a `Remote` one more round trip if its first call at a machine is a change with a deadline, and one after each restart of the inbox. A call that is still in the inbox in the last moment before its deadline gets `unavailable`.
 `TestACallThatIsDeliveredAfterItsDeadlineChangesNothing`, `TestADeadlineCountsUntilTheCallHasItsTurn`, `TestCallsWithDeadlinesOutlastRestartsAndABalancer` and `TestADeadlineIsNeverLateAndASlowAnswerDoesNotMakeItEarly` test it.
 
+**Read again** by a model that wrote none of this. The pair holds for a cancelled call. A deadline that passes while the inbox's machine is suspended is outside it, since Linux has a clock that counts such time, though none that counts a virtual machine's pause.
+
 **What a user can still meet.** A call that was cancelled, and that nothing has followed, still takes effect if a tunnel delivers it late, though not after its deadline. A client in another language must [send its deadline](../../inbox/FORMAT.md#preconditions) itself, and a suspended inbox's clock stands still. Repeat the call, or withdraw a reply by its key.

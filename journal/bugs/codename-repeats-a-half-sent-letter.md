@@ -19,6 +19,8 @@ Equal files do not show that two letters are one, so only the source can say tha
 **Two histories.** The text and the first file of a letter arrive, and the reporter deletes that file. In one history the source returns to finish the letter, and in the other the reporter has asked for all of it again. The source gives the same parts in both, and only the second needs the file delivered.
 A part that the inbox still holds could be left out in both. But to recognise it without the key, its name must follow from the words and the content, and then the words confirm a guess at it.
 
+**Read again** by a model that wrote none of this. The pair holds only for a part that was deleted. For one that is still held it is a choice, so the entry stays among the wrong answers.
+
 **What to do.** Send only the parts that the page's counts show to be missing. A caller of the API can repeat its letter under the same `key`.
 
 **Test.** `TestKnownBugACodenameRepeatsAHalfSentLetter`

@@ -38,4 +38,6 @@ All that either side can show there is in the early backup. So whoever had that 
 **Cost.** A peer tries one connection a second to each peer that it misses. A lone inbox whose whole folder was restored answers its first sources 3 s later, and its `resume` takes up to 5 s more.
 If the address is no peer's place, one machine makes a connection to it each second. So does each other machine that has given a receipt since its start or the last hold.
 
+**Read again** by a model that wrote none of this. Both pairs hold. A cut-off machine hears what a lone inbox would, and peers that have served nobody since their restore have the files, the settings and the commands of a rehearsal.
+
 **What a user can still meet.** On a new machine, a backup from before `inbox grow` that is restored with `--alone` and resumed serves as a second inbox if no peer answers at the inbox's address as it resumes, and until a peer reaches it there or at a peer's place. Peers whose store has ever been held call the address only if one has given a receipt since. Make a new backup after growing.

@@ -60,4 +60,6 @@ If only the store is lost, a list of replies elsewhere on the machine could name
 
 **The evidence has a limit.** After a return that nothing has noticed, a lost mark equals its successor once in 2^24, and that loss goes untold. No test shows that.
 
+**Read again** by a model that wrote none of this. A second sync would only narrow the third replica's case, but it would tell those two histories apart, so that case is a choice. Removed machines with their memory look as they did only while no clock of theirs has jumped. Both rightly stay among the wrong answers.
+
 **What a user can still meet.** If all of an inbox's machines, or three that were removed from it and get no call from the present ones, go back to snapshots, it serves as it was then, with its old tokens, deletions and replies, until a source or service that knows better connects. So does a shard of which two replicas go back, if the third has seen nothing later, or in the two cases above. Restore with `inbox restore`.

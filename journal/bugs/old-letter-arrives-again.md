@@ -40,4 +40,6 @@ A later reader tried a third way, in which the inbox hands out only the hash bef
 The inbox lacks the secret and has forgotten which places had names. So it cannot tell a question with a real name from one with the zero name, and whoever has seized the conversation can ask the latter of any guess.
 Only a proof in zero knowledge that the name is not zero would part the two, which is cryptography that this project does not invent. So no code was tried.
 
+**Read again** by a model that wrote none of this. The argument is sound, and shows a conflict of two promises, so the entry stays among the wrong answers.
+
 **What a user can still meet.** A letter that an earlier release has finished is saved once more if it is repeated under its key, and was sealed or was deleted before the upgrade. A reporter is shown it once, and an unsealed one keeps its `id`. For the last 1,024 unsealed texts, source and inbox could tell by joining their secrets, which they refuse because a seized conversation could then confirm guesses at deleted texts.

@@ -64,3 +64,5 @@ To carry over only those with no lost reply is what 8a2e8abd did. It cannot cove
 
 **Two histories with a readable old store.** A service acts on a message and acknowledges it, and the inbox is then restored from a backup that has the message. In one history the service's own database stays. In the other it goes back too, as when both are restored to undo a faulty release of the service.
 The backup, the old store, the operator's commands and the service's next call are the same in both. The second history needs the message again, or a confirmed message is never acted on. So the acknowledgement shows that the service once acted, and not that the action stands. Only the service's stored `id` shows that.
+
+**Read again** by a model that wrote none of this. The last pair does not hold. The manual has a service whose own data goes back take a new consumer's name, so its next call differs in the second history. Beside a readable old store the repeat is therefore a choice, and the README lists the entry among the wrong answers.

@@ -104,8 +104,12 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) er
 		}
 		messages = append(messages, reporter.Target{Ref: m.Ref, IsFile: m.Attachment != nil, Remote: remote})
 	}
-	waiting, unlisted := reporter.Replies(ctx, remote, id)
-	if waiting = slices.DeleteFunc(waiting, func(r inbox.Reply) bool { return r.Taken }); unlisted != nil && c.Withdraw {
+	listWaiting := func() ([]inbox.Reply, error) {
+		replies, err := reporter.Replies(ctx, remote, id)
+		return slices.DeleteFunc(replies, func(r inbox.Reply) bool { return r.Taken }), err
+	}
+	waiting, unlisted := listWaiting()
+	if unlisted != nil && c.Withdraw {
 		return unlisted
 	}
 	extent, err := c.confirm(ctx, id, messages, len(waiting))
@@ -122,7 +126,10 @@ func (c *inboxDeleteCommand) deleteStream(ctx context.Context, parent caller) er
 	if err := deleteAll(ctx, messages); err != nil { // which spares one that has come since
 		return err
 	}
-	return printDeleted(extent, len(waiting))
+	if now, err := listWaiting(); err == nil { // one may have come since the question
+		waiting = now
+	}
+	return printDeleted(extent, len(waiting), repeatToWithdraw)
 }
 
 func showWaiting(replies int) string {
@@ -132,12 +139,15 @@ func showWaiting(replies int) string {
 	return fmt.Sprintf("%d replies that the source has not confirmed", replies)
 }
 
-const codenamesReplies = "A codename confirms none, so whoever learns its words can go on reading them."
+const (
+	codenamesReplies = "A codename confirms none, so whoever learns its words can go on reading them."
+	repeatToWithdraw = "To take them too, add --withdraw."
+)
 
-func printDeleted(extent string, waiting int) error {
+func printDeleted(extent string, waiting int, advice string) error {
 	err := console.PrintLine("Deleted %s.", extent)
 	if waiting > 0 {
-		fmt.Fprintf(os.Stderr, "Left %s. %s To take them too, add --withdraw.\n", showWaiting(waiting), codenamesReplies)
+		fmt.Fprintf(os.Stderr, "Left %s. %s %s\n", showWaiting(waiting), codenamesReplies, advice)
 	}
 	return err
 }

@@ -92,8 +92,12 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 		return err
 	}
 	defer claim.Release(ctx)
+	isOthers := func(reply inbox.Reply) bool { return !t.Wrote(reply) }
 	// This comes first, since a repeat needs the tips' proofs.
-	if err := claim.Step(ctx, t.Thread, func(ctx context.Context) error { return t.DeleteAllButMessages(ctx) }); err != nil {
+	err = claim.Step(ctx, t.Thread, func(ctx context.Context) error { return t.DeleteAllButMessages(ctx) })
+	if errors.Is(err, inbox.ErrForbidden) && len(tips)+others == 0 && slices.ContainsFunc(waiting, isOthers) { // as for a colleague's file
+		return reporter.ErrRepliesStay
+	} else if err != nil {
 		return err
 	} else if asked.Withdraw {
 		if waiting, err = claim.Withdraw(ctx, t.Thread, waiting); err != nil {
@@ -105,10 +109,18 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 			return err
 		}
 	}
+	var refusal error
 	if asked.Withdraw && waiting != nil {
-		return cmp.Or(printDeleted(extent, 0), reporter.ErrRepliesStay)
+		refusal = reporter.ErrRepliesStay
 	}
-	return printDeleted(extent, len(waiting))
+	if now, err := t.Waiting(ctx); err == nil { // one may have come since the question
+		waiting = now
+	}
+	advice := repeatToWithdraw
+	if slices.ContainsFunc(waiting, isOthers) {
+		advice = fmt.Sprintf("Without the tips you can withdraw only your own, so ask their writers, or have the inbox's operator run `lanternpost inbox delete %s --withdraw`, which also deletes any tips that are left.", shortID(t.id))
+	}
+	return cmp.Or(printDeleted(extent, len(waiting), advice), refusal)
 }
 
 func (c *reporterDeleteCommand) deleteStream(ctx context.Context, parent *reporterCommand) error {
