@@ -43,6 +43,8 @@ func (l *Link) chatWait(cells int) time.Duration {
 // full line, at either end, the busiest give way. A node that sheds has next to no bulk, in which they would starve.
 func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
 	const bulkShares = 6 // in a line, of which the Meter allows a quarter
+	// A circuit with this much bulk waiting has its share of the line there, and must not have another as chat.
+	const backedUp = 100 * time.Millisecond
 	if c.Bulk {
 		return false
 	}
@@ -50,6 +52,9 @@ func (l *Link) TakesAsChat(q *Queue, c *cell.Cell) bool {
 		return q.meter.Talk(l.endpoint.now, c.Len())
 	}
 	line := min(l.endpoint.lineForChat(), l.carried(Chat), bulkShares*l.Rate(Bulk))
+	if q.flows[Bulk].cells.Len() > 0 && l.Backlog(q) >= backedUp {
+		line = 0
+	}
 	return q.meter.Chat(l.endpoint.now, line, c.Len())
 }
 

@@ -166,3 +166,29 @@ func TestALinkThatWaitsOnlyForItsNodeIsNotHeld(t *testing.T) {
 		})
 	})
 }
+
+// The link has room for all of this chat. But a circuit whose bulk has backed up has its share of the line already.
+func TestACircuitWhoseBulkBacksUpKeepsOnlySparseChat(t *testing.T) {
+	for backlog, want := range map[time.Duration][2]float64{0: {200, 200}, 20 * ms: {200, 200}, 150 * ms: {80, 95}} {
+		simulate(t, func(t *testing.T, r *rig) {
+			r.server.setMbit(20)
+			s, q, taken := r.star(1, relayPolicy)[0], new(Queue), 0
+			r.flood(s.out, Bulk, 1)
+			r.pass(time.Second)
+			for range 200 {
+				r.server.do(func() {
+					for i := 0; i < 1000 && s.out.Backlog(q) < backlog; i++ {
+						s.out.SendBulk(q, r.server.full(1))
+					}
+					c := r.server.Cells.New(cell.Data, 1).Append(make([]byte, 1000)...)
+					if s.out.TakesAsChat(q, c) {
+						taken++
+					}
+					r.server.Cells.Free(c)
+				})
+				r.pass(5 * ms)
+			}
+			within(t, "the kB of chat in a second, with the first burst", float64(taken), want[0], want[1])
+		})
+	}
+}
