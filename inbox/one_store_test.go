@@ -93,6 +93,34 @@ func TestAStoreThatWasOnlyHeldLeavesNothingAgainstTheLatest(t *testing.T) {
 	}
 }
 
+func TestAnOldCopyOfTheReplicasCountsAgainstTheLatestOnlyOnceItIsResumed(t *testing.T) {
+	t.Parallel()
+	for resumed, want := range map[bool]Cause{false: 0, true: WentBack} {
+		m := newMovingInbox(t, InitOptions{Peers: peerAddresses(3), Shards: 2})
+		m.stopSources()
+		m.stopAll()
+		for _, p := range m.machines {
+			check(os.CopyFS(filepath.Join(p.config.Dir, "copy"), os.DirFS(filepath.Join(p.config.Dir, storeDir))))
+		}
+		m.runWithTokens()
+		m.stopAll()
+		m.exchange("store.old", "copy")
+		for range 3 { // so that its terms are the higher
+			m.runWithTokens()
+			m.wantHeld(WentBack)
+			m.stopAll()
+		}
+		if resumed {
+			m.runWithTokens()
+			check(m.resumeAs(WentBackSendReplies))
+			m.stopAll()
+		}
+		m.exchange("copy", "store.old")
+		m.runWithTokens()
+		m.wantHeld(want)
+	}
+}
+
 func TestAHoldThatComesBackSparesNoReply(t *testing.T) {
 	t.Parallel()
 	for _, byBackup := range []bool{true, false} {

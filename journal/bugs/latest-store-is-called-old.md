@@ -10,6 +10,9 @@ Status: fixed
 
 **Fix.** A token names its store, and a held store seals no horizon.
 
+That left out copies and snapshots, which have the latest store's name, as a later model found. A replica whose old disk gets the store held now keeps the token that it found. If that token's log returns, it starts as after a reboot.
+Once the copy has been resumed, its count of syncs holds the other store. Only the last such token is kept, so after a second old copy the latest is held as before.
+
 **Cost.** A store that is put back waits for all three replicas, as after a reboot.
 
-**Tests.** `TestAStoreThatWasOnlyHeldLeavesNothingAgainstTheLatest` and `TestNoOrderOfTheRecipesTakesOneStoreForAnother`.
+**Tests.** `TestAStoreThatWasOnlyHeldLeavesNothingAgainstTheLatest`, `TestAnOldCopyOfTheReplicasCountsAgainstTheLatestOnlyOnceItIsResumed` and `TestNoOrderOfTheRecipesTakesOneStoreForAnother`.

@@ -49,7 +49,13 @@ func (f *folder) saveDoubt(d core.Doubt) error {
 	return replaceFile(f.files, path, content)
 }
 
-func (w world) SaveDoubt(d core.Doubt) error { return w.opened.saveDoubt(d) }
+func (w world) SaveDoubt(d core.Doubt) error {
+	err := w.opened.saveDoubt(d)
+	if token := &w.opened.token; err == nil && d.Unmended && d.Evidence == core.WentBack && token.other.Process != 0 {
+		return token.save(func(saved *savedToken) { saved.Displaced = token.other })
+	}
+	return err
+}
 
 // HoldIfOld calls hold if this machine leads a group that has evidence of being old, which no replica could mend.
 func (g *Group) HoldIfOld(ctx context.Context, hold func(wentBack bool) error) error {
