@@ -185,6 +185,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [CI's time](ci-time.md)
 - [The race detector's crash in virtual time](race-detector.md)
 - [The black-box check under restores](black-box-restores.md)
+- [The black box plays apps on conversations](black-box-apps.md)
 - [The black box follows a repeat to the number on its receipt](black-box-repeats.md)
 - [The tests that went with the old rules for restores](tests-replaced-with-restores.md)
 - [The tests that changed with the fixes after cc7f4c5d](tests-replaced-with-fixes.md)
@@ -194,6 +195,7 @@ The folder [bugs](bugs) gives the causes of bugs, which are not listed here.
 - [The tests that changed after 81d37841](tests-replaced-after-81d37841.md)
 - [The tests that changed after 67f89e29](tests-replaced-after-67f89e29.md)
 - [The tests that changed after a05b3702](tests-replaced-after-a05b3702.md)
+- [The tests that changed after 34008f7b](tests-replaced-after-34008f7b.md)
 - [Tests that excused something, and what became of each](loose-tests-settled.md)
 - [Promises that contradicted each other or had been weakened](promises-settled.md)
 - [The seventh release's promises, settled row by row](promises-restored.md)
