@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 
 	"lanternpost/inbox/internal/store"
@@ -75,4 +76,12 @@ func (r *Remote) agreesToHold(ctx context.Context, method string, failure error)
 	}
 	c.named = status.Held.AsOf
 	return true
+}
+
+// unlessAllHeld fails a batch as a whole, so that a Remote turns to another machine. Shards resume one by one, so some items may be saved beside held ones.
+func unlessAllHeld(results []Sent) ([]Sent, error) {
+	if len(results) == 0 || slices.ContainsFunc(results, func(sent Sent) bool { return !errors.Is(sent.Err, ErrHeld) }) {
+		return results, nil
+	}
+	return nil, ErrHeld
 }

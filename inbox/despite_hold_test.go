@@ -102,9 +102,9 @@ func TestACallThatNamesAnotherHoldChangesNothing(t *testing.T) {
 
 func TestConnectTakesNoTrialForItsInbox(t *testing.T) {
 	all := []int{1, 2}
-	real := routes{Shards: 2, Leads: []int{1}, Reaches: all, Machine: 1, Syncs: 5000, Peers: []string{"real:1", "other:1"}, Address: "tips:1"}
-	held := routes{Shards: 2, Leads: all, Reaches: all, Machine: 1, Syncs: 4000, Peers: []string{"trial:1"}, Address: "tips:1", Held: true}
-	resumed := routes{Shards: 2, Leads: all, Reaches: all, Machine: 2, Removed: []int{1}, Syncs: 5000 + store.EraSyncs, Peers: held.Peers, Address: "trial:2"}
+	real := routes{Shards: 2, Leads: []int{1}, Reaches: all, Machine: 1, Syncs: 5000, Peers: []string{"real:1", "other:1"}, Address: "tips:1", Store: "real"}
+	held := routes{Shards: 2, Leads: all, Reaches: all, Machine: 1, Syncs: 4000, Peers: []string{"trial:1"}, Address: "tips:1", Held: true, Store: "trial"}
+	resumed := routes{Shards: 2, Leads: all, Reaches: all, Machine: 2, Removed: []int{1}, Syncs: 5000 + store.EraSyncs, Peers: held.Peers, Address: "trial:2", Store: "trial"}
 	for _, trial := range []routes{held, resumed} {
 		synctest.Test(t, func(t *testing.T) {
 			f := finder{offered: func(routes) []origin { return nil }, address: "tips:1"}
@@ -127,6 +127,41 @@ func TestConnectTakesNoTrialForItsInbox(t *testing.T) {
 			f.close()
 			time.Sleep(longestAsk)
 		})
+	}
+}
+
+func TestConnectFollowsAnInboxWhoseAddressHasMoved(t *testing.T) {
+	all := []int{1}
+	moved := routes{Shards: 1, Leads: all, Reaches: all, Machine: 2, Peers: []string{"stays:1"}, Address: "new:1", Store: "real"}
+	for name, former := range map[string]routes{
+		"a removed machine":                 {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1", "stays:1"}, Address: "old:1", Store: "real"},
+		"a held trial from before the move": {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1"}, Address: "old:1", Store: "trial", Held: true},
+		"the store that a restore replaces": {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1"}, Address: "old:1", Store: "replaced"},
+	} {
+		f, told := finder{offered: func(routes) []origin { return nil }, address: "old:1"}, map[string]routes{"goes:1": former, "stays:1": moved}
+		f.settled, f.settle = context.WithCancel(t.Context())
+		f.ask = func(_ context.Context, at origin) (routes, error) {
+			if answer, runs := told[at.host]; runs {
+				return answer, nil
+			}
+			return routes{}, errHung
+		}
+		f.add(originsOf("https", []string{"goes:1", "stays:1"}))
+		for range 2 {
+			for _, place := range f.places {
+				f.askOnce(t.Context(), place)
+			}
+			delete(told, "goes:1")
+		}
+		if chosen := f.choose(1, nil); chosen.host != "stays:1" {
+			t.Errorf("it keeps calling %s", name)
+		}
+	}
+}
+
+func TestABatchIsHeldAsAWholeOnlyIfNothingOfItIsSaved(t *testing.T) {
+	if results, err := unlessAllHeld([]Sent{{Number: 1}, {Err: ErrHeld}}); err != nil || len(results) != 2 {
+		t.Errorf("a batch that is partly saved gives %v and %v", results, err)
 	}
 }
 

@@ -55,10 +55,11 @@ type finder struct {
 type entrance struct {
 	origin
 	routes
-	failed     bool // a call or a question has, since its last answer
-	removed    bool // or of a replaced store, as of the latest answer from any machine
-	rival      bool // it is of a trial, or the like
-	missed     bool // missing has heard of it, since its last routes
+	failed     bool   // a call or a question has, since its last answer
+	removed    bool   // or of a replaced store, as of the latest answer from any machine
+	rival      bool   // it is of a trial, or the like
+	shunned    string // a store that it has served beside the inbox
+	missed     bool   // missing has heard of it, since its last routes
 	asking     bool
 	askedAt    time.Time
 	answeredAt time.Time
@@ -151,7 +152,7 @@ func (f *finder) askOnce(ctx context.Context, p *entrance) {
 		return
 	}
 	p.routes, p.answeredAt, p.took, f.shards = answer, time.Now(), time.Since(p.askedAt), max(f.shards, answer.Shards)
-	f.noteRivals()
+	f.noteRivals(p)
 	f.noteRemoved()
 	if offered := f.offered(answer); len(offered) > 0 && answer.reaches(anyShard) && !p.removed {
 		others := slices.DeleteFunc(f.places[1:], func(other *entrance) bool { return other.failed && !slices.Contains(offered, other.origin) })

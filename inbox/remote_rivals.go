@@ -8,43 +8,43 @@ import (
 )
 
 // A caller's settings may name a machine that has since left the inbox, and now runs a trial of a backup under the same keys.
-// A trial has other peers, and is held or has an address of its own.
-
-// store names the machines that tell of one map.
-func (r routes) store() string { return strings.Join(r.Peers, ",") }
+// A trial has begun with other machines, and is held or has an address of its own. Machines of an earlier release name no store, and are not compared.
 
 func (p *entrance) serves() bool { return !p.failed && len(p.Reaches) > 0 }
 
-// rankStores returns how much like the caller's inbox each store is, of which some machine serves.
-func (f *finder) rankStores() (ranks map[string]int) {
-	ranks = map[string]int{}
-	for _, p := range f.places {
-		if p.serves() {
-			ofStore := func(is func(*entrance) bool) bool {
-				return slices.ContainsFunc(f.places, func(other *entrance) bool { return other.serves() && other.store() == p.store() && is(other) })
-			}
-			ranks[p.store()] = 2*oneIf(ofStore(f.hasAddress)) + oneIf(!ofStore(func(other *entrance) bool { return other.Held }))
-		}
-	}
-	return ranks
-}
-
-// hasAddress holds for a machine of an earlier release too, which tells none.
 func (f *finder) hasAddress(p *entrance) bool {
 	return p.Address == "" || f.address == "" || strings.EqualFold(p.Address, f.address)
 }
 
-// noteRivals marks the machines of a store that is less like the caller's inbox than another.
-// One with another address stays a rival while the inbox is down.
-func (f *finder) noteRivals() {
-	ranks, best := f.rankStores(), 0
-	for _, rank := range ranks {
-		best = max(best, rank)
+// rankOf says how much like the caller's inbox a store is, by its machines' fresh answers, or -1 without any.
+func (f *finder) rankOf(store string) int {
+	some := func(is func(*entrance) bool) bool {
+		return slices.ContainsFunc(f.places, func(p *entrance) bool {
+			return p.Store == store && p.serves() && time.Since(p.answeredAt) < longestAsk && is(p)
+		})
+	}
+	if store == "" || !some(func(*entrance) bool { return true }) {
+		return -1
+	}
+	return 2*oneIf(some(f.hasAddress)) + oneIf(!some(func(p *entrance) bool { return p.Held }))
+}
+
+// noteRivals follows an answer, and marks the machines of a store that is less like the caller's inbox than another.
+// One that has run under another address while the inbox served stays a rival while the inbox is down.
+func (f *finder) noteRivals(latest *entrance) {
+	ranks, best := map[string]int{}, -1
+	for _, p := range f.places {
+		if _, known := ranks[p.Store]; !known {
+			ranks[p.Store] = f.rankOf(p.Store)
+		}
+		best = max(best, ranks[p.Store])
 	}
 	for _, p := range f.places {
-		rank, isRanked := ranks[p.store()]
-		hasRejoined := slices.ContainsFunc(f.places, func(other *entrance) bool { return !other.rival && other.serves() && other.store() == p.store() })
-		isRival := isRanked && rank < best || p.rival && !f.hasAddress(p) && !hasRejoined
+		rank := ranks[p.Store]
+		if rank >= 0 && rank < 2 && f.isSurelyInbox(latest) && latest.Store != "" {
+			p.shunned = p.Store
+		}
+		isRival := rank >= 0 && rank < best || p.shunned != "" && p.shunned == p.Store && !f.hasAddress(p)
 		if isRival && !p.rival {
 			f.syncs = 0 // which may be the rival's
 		}
@@ -52,13 +52,17 @@ func (f *finder) noteRivals() {
 	}
 }
 
-// noteIfSettled needs a leader's word that its store is not held, or else every machine's.
+// isSurelyInbox needs a leader, since only that knows of a hold.
+func (f *finder) isSurelyInbox(p *entrance) bool {
+	return p.serves() && len(p.Leads) > 0 && !p.Held && f.hasAddress(p)
+}
+
+// noteIfSettled needs the inbox's own word, or else every machine's.
 func (f *finder) noteIfSettled() {
 	if f.address == "" || f.settled.Err() != nil {
 		return
 	}
-	if slices.ContainsFunc(f.places, func(p *entrance) bool { return p.serves() && len(p.Leads) > 0 && !p.Held && f.hasAddress(p) }) ||
-		!slices.ContainsFunc(f.places, func(p *entrance) bool { return !p.failed && p.answeredAt.IsZero() }) {
+	if slices.ContainsFunc(f.places, f.isSurelyInbox) || !slices.ContainsFunc(f.places, func(p *entrance) bool { return !p.failed && p.answeredAt.IsZero() }) {
 		f.settle()
 	}
 }

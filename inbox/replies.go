@@ -3,7 +3,6 @@ package inbox
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -194,13 +193,11 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 	return changing(ctx, in, func(ctx context.Context) ([]Sent, error) {
 		results := make([]Sent, len(replies))
 		for i, result := range in.store.ReplyAll(ctx, drafts) {
-			if results[i] = (Sent{result.Ref.Number, result.Ref, withErrFull(result.Err)}); errors.Is(result.Err, ErrHeld) {
-				return nil, result.Err // so that a Remote turns to another machine
-			} else if result.Err == nil {
+			if results[i] = (Sent{result.Ref.Number, result.Ref, withErrFull(result.Err)}); result.Err == nil {
 				in.metrics.replies.Add(1)
 			}
 		}
-		return results, nil
+		return unlessAllHeld(results)
 	})
 }
 
