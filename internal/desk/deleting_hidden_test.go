@@ -15,6 +15,7 @@ import (
 
 	"lanternpost/inbox"
 	"lanternpost/internal/reporter"
+	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
 )
 
@@ -182,4 +183,61 @@ func TestADeletionPassesNoTakeWhoseNumberALostNoteHad(t *testing.T) {
 		t.Errorf("the deletion gave %v", err)
 	}
 	s.expectTips(1)
+}
+
+func TestADeletionPassesNoNewcomersTakeOfASourceThatWasLetGo(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, c, s := n.seat(alice, true), n.seat(carol, false), n.newSource().send("", "the minutes")
+	a.knowOnly(cards[:2]...)
+	testkit.Must(0, errors.Join(a.Assign(n.ctx, s.id, 0, "alice"), a.Assign(n.ctx, s.id, 1, ""), c.Assign(n.ctx, s.id, 0, "carol")))
+	expectError(t, a.delete(s), reporter.ErrStrangersTake)
+}
+
+func TestATakeThatItsRivalCannotReadAllowsNoDeletion(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, c, s := n.seat(alice, true), n.seat(carol, false), n.newSource().send("carol", "first word")
+	a.knowOnly(cards[:2]...)
+	testkit.Must(0, c.Assign(n.ctx, s.id, 0, "carol"))
+	testkit.Must(0, a.Assign(n.ctx, s.send("", "the minutes").id, 0, "alice"))
+	expectError(t, a.delete(s), reporter.ErrMayBeTaken)
+	a.check(cards...)
+	testkit.Must(0, a.Assign(n.ctx, s.id, 1, "alice"))
+	expectOwner(t, "alice", c)
+	expectError(t, a.delete(s), nil)
+}
+
+func TestRenewingAnEarlierReleasesTakeTakesNothingBack(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, c, s := n.seat(alice, false), n.seat(bob, false), n.seat(carol, false), n.newSource().send("", "the minutes")
+	b.knowOnly(cards[:2]...)
+	for taker, readers := range []seal.Cards{cards[:2], cards} {
+		var note bytes.Buffer
+		key := []*seal.Key{bob, carol}[taker]
+		said := testkit.Must(json.Marshal(reporter.Said{About: s.id, Turn: 1, Owner: key.Card().Name}))
+		testkit.Must(0, key.SealNote(&note, inbox.NotesStream, readers, bytes.NewReader(said)))
+		testkit.Must(c.Remote.Reply(n.ctx, inbox.NotesStream, note.Bytes(), testkit.NewKey()))
+	}
+	b.list()
+	expectOwner(t, "carol", a)
+}
+
+func TestATakeOutlastsItsFirstNoteWhileItsSourceWrites(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, s := n.seat(alice, true), n.seat(bob, false), n.newSource().send("", "first word")
+	testkit.Must(0, b.Assign(n.ctx, s.id, 0, "bob"))
+	s.send("", "more")
+	for range 3 {
+		b.list()
+	}
+	notes := testkit.Must(reporter.Replies(n.ctx, a.Remote, inbox.NotesStream))
+	if len(notes) != 2 {
+		t.Errorf("one more tip has made %d notes of the Take", len(notes))
+	}
+	a.expect(s, "first word | bob>bob | more")
+	testkit.Must(0, n.inbox.Withdraw(n.ctx, inbox.NotesStream, notes[0].Ref)) // as retention does
+	expectOwner(t, "bob", a, b)
 }

@@ -38,13 +38,13 @@ type knowledge struct {
 	me         seal.CardID
 	dir        string
 
-	refreshing     sync.Mutex                 // one at a time
-	failing        map[inbox.StreamID]failure // by a refresh
-	retaken        map[inbox.StreamID]bool    // by a refresh
-	sharedMasthead time.Time                  // by a refresh
-	acceptedDue    atomic.Int64               // of the overdue masthead under which the reporter has agreed to write
-	mayDelete      atomic.Bool                // its token is known to
-	noting         sync.Mutex                 // is held to read the notes
+	refreshing     sync.Mutex                   // one at a time
+	failing        map[inbox.StreamID]failure   // by a refresh
+	unrenewed      map[inbox.StreamID]time.Time // when a refresh last failed to renew a Take
+	sharedMasthead time.Time                    // by a refresh
+	acceptedDue    atomic.Int64                 // of the overdue masthead under which the reporter has agreed to write
+	mayDelete      atomic.Bool                  // its token is known to
+	noting         sync.Mutex                   // is held to read the notes
 
 	saving sync.Mutex
 	onDisk fs.FileInfo // the index's file, as it was last read or written
@@ -67,7 +67,7 @@ func NewDesk(remote *inbox.Remote, key *seal.Key, colleagues ...seal.Card) *Desk
 	}
 	return &Desk{knowledge: &knowledge{
 		Remote: remote, Colleagues: colleagues, LookTime: lookTime, key: key, me: key.Card().ID(),
-		failing: map[inbox.StreamID]failure{}, retaken: map[inbox.StreamID]bool{}, index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
+		failing: map[inbox.StreamID]failure{}, unrenewed: map[inbox.StreamID]time.Time{}, index: newIndex(), board: newBoard(nil), version: 1, saved: 1, changed: make(chan struct{}),
 	}}
 }
 

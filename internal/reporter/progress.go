@@ -126,7 +126,7 @@ func (t *Thread) learn(ctx context.Context, m inbox.Message) (tip knownTip, text
 	item, err := t.open(ctx, m, mostCompared, func(opened *seal.Opened, like likeness) {
 		tip.Envelope, tip.Key = opened.FileKey()
 		tip.Proof, tip.likeness = opened.Proof, like
-		if tip.ForAll = len(t.tips[tip.Envelope]) == len(t.known); !tip.ForAll {
+		if tip.ForAll = slices.Equal(t.tips[tip.Envelope], t.everyoneIDs()); !tip.ForAll {
 			tip.Readers = t.tips[tip.Envelope]
 		}
 	})

@@ -43,7 +43,7 @@ func (d *Desk) Look(ctx context.Context) (Backlog, error) {
 		err = p.readLarge(ctx)
 	}
 	if err == nil {
-		d.retake(ctx)
+		d.renewTakes(ctx)
 	}
 	d.mu.Lock()
 	d.hasLooked = d.hasLooked || err == nil

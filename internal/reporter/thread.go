@@ -149,7 +149,7 @@ func (t *Thread) withOnce(ctx context.Context, m inbox.Message, use func(*seal.O
 	}
 	t.address, t.proof, t.proofs[m.Ref] = address, opened.StreamProof(), opened.Proof
 	name, key := opened.FileKey()
-	t.noteTip(name, key, t.known.Readers(opened))
+	t.noteTip(name, key, t.readersOf(opened))
 	return use(opened)
 }
 

@@ -14,7 +14,16 @@ Status: fixed
 | A deleter's machine slept past its claim's end in the middle of 128 tips. | Each call has the claim's end, by the wall clock, for [its deadline](closed-call-takes-effect.md). |
 | The inbox had gone back unnoticed, and the Take had the number of a note that the deleter knew. | A claim first checks that the last known note is still there. |
 
-An earlier release's Take has no subject, so its owner's program takes the source again as it first lists. Until then, the earlier signs of a hidden Take still count.
+An earlier release's Take has no subject, so its owner's program repeats it as it first lists. Until then, the earlier signs of a hidden Take still count.
+
+A model that tested this fix found four more cases.
+
+| Cause | Fix |
+| --- | --- |
+| An unknown colleague's Take counted only if its turn was the highest, but a newcomer counts from 1. | It counts if it is later, or if a tip has a reader whose card the deleter lacks. |
+| The deleter's own Take overrode a hidden one, although it was not sealed for a reader whose card the deleter lacked. | Such a reader counts as not told, so the deleter must first check the new invitation. |
+| The repeat after an upgrade was a new turn, and took the source back from a newcomer. | A repeat has the same turn, and is not made under any doubt. |
+| `retention` deleted the Take of a source that was still writing. | The owner's program repeats it once there is a newer tip, and the last note has half the age of the oldest. |
 
 | Other option | Why not |
 | --- | --- |
@@ -24,7 +33,7 @@ An earlier release's Take has no subject, so its owner's program takes the sourc
 | A Take that waits out any unclaimed deletion's call | Every Take would wait for seconds, since it cannot know that the inbox was just full. |
 
 **Cost.** A reader of one of a source's tips learns that somebody has taken it, though not who. Once the operator has seen a source's proof, it can recognise that source's turns, which it could guess before. Anyone can recognise a claim.
-A deletion takes one more call, and a lone reporter's takes five more. A hidden Take that has since been let go still stops a deletion, until the deleter takes the source or is asked at a terminal. A source that was taken before the upgrade shows a second Take.
+A deletion takes one more call, and a lone reporter's takes five more. A hidden Take that has since been let go still stops a deletion, until the deleter takes the source or is asked at a terminal. A taken source that keeps writing gets ever rarer notes, or a few in each `retention`. A Take still ends if its owner does not look between a new tip and the end of its `retention`.
 With real programs and a disk that another program had filled, a deletion with its claim succeeded at the same free space as one of a single tip. An inbox that is both full and of an earlier release refuses the claim, so only `--message` deletes there.
 
-**Tests.** The nine in `internal/desk/deleting_hidden_test.go` fail without the fix. `TestOnlyReportersClaimsPassTheLimitsAndOnlySoFar` bounds the room.
+**Tests.** Those in `internal/desk/deleting_hidden_test.go` fail without the fix. `TestOnlyReportersClaimsPassTheLimitsAndOnlySoFar` bounds the room.
