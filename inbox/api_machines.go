@@ -23,8 +23,7 @@ type routes struct {
 	Removed []int `json:"removed,omitzero"`
 	// Syncs is the first shard's count, by which the machines of a store that another has replaced are behind. A named token is not told.
 	Syncs uint64 `json:"syncs,omitzero"`
-	// Store names the first map, Address is the inbox's by this machine's settings, and Held says that a shard which it leads is. A named token is told none.
-	Store   string `json:"store,omitzero"`
+	// Address is the inbox's by this machine's settings, and Held says that a shard which it leads is. A named token is told neither.
 	Address string `json:"address,omitzero"`
 	Held    bool   `json:"held,omitzero"`
 	// These are the machines' ports, each as HOST:PORT. A named token is told only of the reporters'.
@@ -81,7 +80,7 @@ func (in *Inbox) serveMachines(r *request) (any, error) {
 			own.APIs = nil
 		} else if in.replicas != nil {
 			own.Peers, own.Syncs = in.replicas.Map().Addresses(), in.counts.of(0)
-			own.Store, own.Address, own.Held = in.replicas.Chart().Lineage(), in.growth.published, in.leadsHeldShard()
+			own.Address, own.Held = in.growth.published, in.leadsHeldShard()
 		}
 		return own, cmp.Or(context.Cause(in.ctx), ctx.Err())
 	})

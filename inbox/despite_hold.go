@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
 
 	"lanternpost/inbox/internal/store"
@@ -78,10 +77,25 @@ func (r *Remote) agreesToHold(ctx context.Context, method string, failure error)
 	return true
 }
 
-// unlessAllHeld fails a batch as a whole, so that a Remote turns to another machine. Shards resume one by one, so some items may be saved beside held ones.
-func unlessAllHeld(results []Sent) ([]Sent, error) {
-	if len(results) == 0 || slices.ContainsFunc(results, func(sent Sent) bool { return !errors.Is(sent.Err, ErrHeld) }) {
-		return results, nil
+// settleHeld fails a batch as a whole if all of it was held, so that a Remote turns to another machine.
+// Shards resume one by one, so if only some of it was, it lets any resumption finish, and adds the rest.
+func (in *Inbox) settleHeld(ctx context.Context, drafts []store.Draft, results []Sent) ([]Sent, error) {
+	var held []*Sent
+	var rest []store.Draft
+	for i := range results {
+		if errors.Is(results[i].Err, ErrHeld) {
+			held, rest = append(held, &results[i]), append(rest, drafts[i])
+		}
 	}
-	return nil, ErrHeld
+	if held == nil {
+		return results, nil
+	} else if len(held) == len(results) {
+		return nil, ErrHeld
+	}
+	_, _ = using(ctx, in, in.store.Held) // if that fails, they are held again
+	added, _ := in.addDrafts(ctx, rest)  // or else they stay so
+	for i, result := range added {
+		*held[i] = result
+	}
+	return results, nil
 }

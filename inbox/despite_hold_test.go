@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,9 +103,9 @@ func TestACallThatNamesAnotherHoldChangesNothing(t *testing.T) {
 
 func TestConnectTakesNoTrialForItsInbox(t *testing.T) {
 	all := []int{1, 2}
-	real := routes{Shards: 2, Leads: []int{1}, Reaches: all, Machine: 1, Syncs: 5000, Peers: []string{"real:1", "other:1"}, Address: "tips:1", Store: "real"}
-	held := routes{Shards: 2, Leads: all, Reaches: all, Machine: 1, Syncs: 4000, Peers: []string{"trial:1"}, Address: "tips:1", Held: true, Store: "trial"}
-	resumed := routes{Shards: 2, Leads: all, Reaches: all, Machine: 2, Removed: []int{1}, Syncs: 5000 + store.EraSyncs, Peers: held.Peers, Address: "trial:2", Store: "trial"}
+	real := routes{Shards: 2, Leads: []int{1}, Reaches: all, Machine: 1, Syncs: 5000, Peers: []string{"real:1", "other:1", "more:1"}, Address: "tips:1"}
+	held := routes{Shards: 2, Leads: all, Reaches: all, Machine: 1, Syncs: 4000, Peers: []string{"trial:1", "other:1", "third:1"}, Address: "tips:1", Held: true}
+	resumed := routes{Shards: 2, Leads: all, Reaches: all, Machine: 2, Removed: []int{1}, Syncs: 5000 + store.EraSyncs, Peers: held.Peers, Address: "trial:2"}
 	for _, trial := range []routes{held, resumed} {
 		synctest.Test(t, func(t *testing.T) {
 			f := finder{offered: func(routes) []origin { return nil }, address: "tips:1"}
@@ -132,11 +133,11 @@ func TestConnectTakesNoTrialForItsInbox(t *testing.T) {
 
 func TestConnectFollowsAnInboxWhoseAddressHasMoved(t *testing.T) {
 	all := []int{1}
-	moved := routes{Shards: 1, Leads: all, Reaches: all, Machine: 2, Peers: []string{"stays:1"}, Address: "new:1", Store: "real"}
+	moved := routes{Shards: 1, Leads: all, Reaches: all, Machine: 2, Peers: []string{"stays:1", "b:1", "c:1"}, Address: "new:1"}
 	for name, former := range map[string]routes{
-		"a removed machine":                 {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1", "stays:1"}, Address: "old:1", Store: "real"},
-		"a held trial from before the move": {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1"}, Address: "old:1", Store: "trial", Held: true},
-		"the store that a restore replaces": {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1"}, Address: "old:1", Store: "replaced"},
+		"a removed machine":                 {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1", "stays:1", "b:1", "c:1"}, Address: "old:1"},
+		"a held trial from before the move": {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1", "x:1", "y:1"}, Address: "old:1", Held: true},
+		"the store that a restore replaces": {Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"goes:1", "x:1", "y:1"}, Address: "old:1"},
 	} {
 		f, told := finder{offered: func(routes) []origin { return nil }, address: "old:1"}, map[string]routes{"goes:1": former, "stays:1": moved}
 		f.settled, f.settle = context.WithCancel(t.Context())
@@ -159,9 +160,29 @@ func TestConnectFollowsAnInboxWhoseAddressHasMoved(t *testing.T) {
 	}
 }
 
-func TestABatchIsHeldAsAWholeOnlyIfNothingOfItIsSaved(t *testing.T) {
-	if results, err := unlessAllHeld([]Sent{{Number: 1}, {Err: ErrHeld}}); err != nil || len(results) != 2 {
-		t.Errorf("a batch that is partly saved gives %v and %v", results, err)
+func TestABatchThatMeetsAResumptionIsSavedWhole(t *testing.T) {
+	t.Parallel()
+	m := newQuietInbox(t, InitOptions{Shards: 4})
+	m.sendRound()
+	m.stopSources()
+	var batch []Outgoing
+	for _, stream := range must(m.Streams(m.ctx, StreamID{}, 0)) {
+		batch = append(batch, Outgoing{Stream: stream.ID, Body: []byte("once")})
+	}
+	for round := range uint64(20) {
+		check(m.store.Hold(m.ctx, Copied))
+		var resuming sync.WaitGroup
+		resuming.Go(func() { check(m.resumeAs(Latest)) })
+		results, err := m.ReplyAll(m.ctx, batch)
+		for errors.Is(err, ErrHeld) {
+			results, err = m.ReplyAll(m.ctx, batch)
+		}
+		resuming.Wait()
+		for _, sent := range must(results, err) {
+			if sent.Err != nil || sent.Number != round+1 {
+				t.Fatalf("reply %d has become number %d, with %v", round+1, sent.Number, sent.Err)
+			}
+		}
 	}
 }
 

@@ -55,11 +55,11 @@ type finder struct {
 type entrance struct {
 	origin
 	routes
-	failed     bool   // a call or a question has, since its last answer
-	removed    bool   // or of a replaced store, as of the latest answer from any machine
-	rival      bool   // it is of a trial, or the like
-	shunned    string // a store that it has served beside the inbox
-	missed     bool   // missing has heard of it, since its last routes
+	failed     bool     // a call or a question has, since its last answer
+	removed    bool     // or of a replaced store, as of the latest answer from any machine
+	rival      bool     // it is of a trial, or the like
+	shunned    []string // the peers of a store that it has served beside the inbox
+	missed     bool     // missing has heard of it, since its last routes
 	asking     bool
 	askedAt    time.Time
 	answeredAt time.Time

@@ -8,7 +8,7 @@ import (
 )
 
 // A caller's settings may name a machine that has since left the inbox, and now runs a trial of a backup under the same keys.
-// A trial has begun with other machines, and is held or has an address of its own. Machines of an earlier release name no store, and are not compared.
+// A trial has other machines, and is held or has an address of its own. Machines of an earlier release tell no address, and are not compared.
 
 func (p *entrance) serves() bool { return !p.failed && len(p.Reaches) > 0 }
 
@@ -16,14 +16,23 @@ func (f *finder) hasAddress(p *entrance) bool {
 	return p.Address == "" || f.address == "" || strings.EqualFold(p.Address, f.address)
 }
 
-// rankOf says how much like the caller's inbox a store is, by its machines' fresh answers, or -1 without any.
-func (f *finder) rankOf(store string) int {
+// isOneStore compares two lists of peers. A change of machines leaves at least two, and a trial may run on one that the inbox has yet to remove.
+func isOneStore(peers, others []string) bool {
+	shared := 0
+	for i := 0; i < len(peers) && shared < 2; i++ {
+		shared += oneIf(slices.Contains(others, peers[i]))
+	}
+	return shared == 2
+}
+
+// rankOf says how much like the caller's inbox a machine's store is, by the fresh answers, or -1 without any.
+func (f *finder) rankOf(of *entrance) int {
 	some := func(is func(*entrance) bool) bool {
 		return slices.ContainsFunc(f.places, func(p *entrance) bool {
-			return p.Store == store && p.serves() && time.Since(p.answeredAt) < longestAsk && is(p)
+			return is(p) && p.Address != "" && p.serves() && time.Since(p.answeredAt) < longestAsk && isOneStore(p.Peers, of.Peers)
 		})
 	}
-	if store == "" || !some(func(*entrance) bool { return true }) {
+	if !some(func(*entrance) bool { return true }) {
 		return -1
 	}
 	return 2*oneIf(some(f.hasAddress)) + oneIf(!some(func(p *entrance) bool { return p.Held }))
@@ -32,19 +41,16 @@ func (f *finder) rankOf(store string) int {
 // noteRivals follows an answer, and marks the machines of a store that is less like the caller's inbox than another.
 // One that has run under another address while the inbox served stays a rival while the inbox is down.
 func (f *finder) noteRivals(latest *entrance) {
-	ranks, best := map[string]int{}, -1
-	for _, p := range f.places {
-		if _, known := ranks[p.Store]; !known {
-			ranks[p.Store] = f.rankOf(p.Store)
-		}
-		best = max(best, ranks[p.Store])
+	ranks, best := make([]int, len(f.places)), -1
+	for i, p := range f.places {
+		ranks[i] = f.rankOf(p)
+		best = max(best, ranks[i])
 	}
-	for _, p := range f.places {
-		rank := ranks[p.Store]
-		if rank >= 0 && rank < 2 && f.isSurelyInbox(latest) && latest.Store != "" {
-			p.shunned = p.Store
+	for i, p := range f.places {
+		if ranks[i] >= 0 && ranks[i] < 2 && latest.Address != "" && f.isSurelyInbox(latest) {
+			p.shunned = p.Peers
 		}
-		isRival := rank >= 0 && rank < best || p.shunned != "" && p.shunned == p.Store && !f.hasAddress(p)
+		isRival := ranks[i] >= 0 && ranks[i] < best || isOneStore(p.shunned, p.Peers) && !f.hasAddress(p)
 		if isRival && !p.rival {
 			f.syncs = 0 // which may be the rival's
 		}

@@ -190,14 +190,22 @@ func (in *Inbox) ReplyAll(ctx context.Context, replies []Outgoing) ([]Sent, erro
 			return nil, fmt.Errorf("reply %d of the batch: %w", i+1, err)
 		}
 	}
+	results, err := in.addDrafts(ctx, drafts)
+	if err != nil {
+		return nil, err
+	}
+	return in.settleHeld(ctx, drafts, results)
+}
+
+func (in *Inbox) addDrafts(ctx context.Context, drafts []store.Draft) ([]Sent, error) {
 	return changing(ctx, in, func(ctx context.Context) ([]Sent, error) {
-		results := make([]Sent, len(replies))
+		results := make([]Sent, len(drafts))
 		for i, result := range in.store.ReplyAll(ctx, drafts) {
 			if results[i] = (Sent{result.Ref.Number, result.Ref, withErrFull(result.Err)}); result.Err == nil {
 				in.metrics.replies.Add(1)
 			}
 		}
-		return unlessAllHeld(results)
+		return results, nil
 	})
 }
 

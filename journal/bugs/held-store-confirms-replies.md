@@ -12,12 +12,12 @@ And a service whose settings named two removed machines posted 88 of 400 replies
 **Fix.** A held shard refuses each reply, withdrawal, deletion and ban with `held`, in the change's own transaction, unless its caller names that very hold. Go programs do so with `inbox.DespiteHold`.
 The commands do it for deletions, withdrawals and bans, and say that those count only if this store is resumed. `inbox reply` does it only after a restore or an import, since a store that came back by accident is likely to be set aside.
 
-Each machine now tells the inbox's address by its settings, and whether it leads a held shard. Of two stores that began with different machines, `Connect` takes the one with its own settings' address, and then the one that is not held.
+Each machine now tells the inbox's address by its settings, and whether it leads a held shard. Of two stores with different machines, `Connect` takes the one with its own settings' address, and then the one that is not held.
 Its first call waits until a leader of such a store has answered, or all machines have, for at most 2 s.
 
-**Two faults in that fix,** which a model that tested it found. Stores were told apart by their present machines, so after a move of the address and a removal, a running service took its inbox for a trial, for good.
-They now go by their first maps and by fresh answers, and a store stays shunned only if the inbox has answered after it (`TestConnectFollowsAnInboxWhoseAddressHasMoved`).
-And a batch got `held` as a whole if one item did, although `resume` had released another item's shard. Now it does only if all do (`TestABatchIsHeldAsAWholeOnlyIfNothingOfItIsSaved`).
+**Two faults in that fix,** which a model that tested it found. Stores were told apart by any difference in their lists of machines, so after a move of the address and a removal, a running service took its inbox for a trial, for good.
+Two lists that share two machines are now one store's, only fresh answers count, and a store stays shunned only if the inbox has answered after it (`TestConnectFollowsAnInboxWhoseAddressHasMoved`).
+And a batch got `held` as a whole if one item did, although `resume` had released another item's shard. Now it does only if all do, and otherwise finishes the resumption and adds the rest (`TestABatchThatMeetsAResumptionIsSavedWhole`). While a hold spreads, each item has its own result.
 
 | Other option | Why not |
 | --- | --- |

@@ -110,6 +110,3 @@ func (h *Host) Successor(ctx context.Context, old Chart, changed plan.Map) (Char
 	old.Map = dateRemovals(old.Map, changed, time.Now())
 	return old, nil
 }
-
-// Lineage is the same for all the maps that have come of one first map.
-func (c Chart) Lineage() string { return fmt.Sprintf("%.8x", c.terms()) }
