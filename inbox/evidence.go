@@ -76,7 +76,12 @@ func (c Config) openCounts(isEmpty bool) *syncCounts {
 			_ = config.WriteAtomic(note, []byte(c.Address), 0o600) // without it, any counts stay
 		}
 	}
-	counts.onSecondDisk = !c.isReplicated() && areApart(dir, c.shardDir(0))
+	for shard := range c.embeddedStores() {
+		counts.onSecondDisk = counts.onSecondDisk || !c.isReplicated() && areApart(dir, c.shardDir(shard))
+	}
+	if counts.onSecondDisk {
+		_ = errors.Join(config.SyncDir(dir), config.SyncDir(filepath.Dir(dir))) // the file may be new
+	}
 	return counts
 }
 
