@@ -1,6 +1,6 @@
 # A deletion passed a Take of which it had no sign
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the model that mended [the other cases](deletion-passes-news.md), by reading. A model that tested those fixes suspected the last two rows, and the model that fixed them found the second.
 
@@ -33,7 +33,10 @@ A model that tested this fix found four more cases.
 | A Take that waits out any unclaimed deletion's call | Every Take would wait for seconds, since it cannot know that the inbox was just full. |
 
 **Cost.** A reader of one of a source's tips learns that somebody has taken it, though not who. Once the operator has seen a source's proof, it can recognise that source's turns, which it could guess before. Anyone can recognise a claim.
-A deletion takes one more call, and a lone reporter's takes five more. A hidden Take that has since been let go still stops a deletion, until the deleter takes the source or is asked at a terminal. A taken source that keeps writing gets ever rarer notes, or a few in each `retention`. A Take still ends if its owner does not look between a new tip and the end of its `retention`.
+A deletion takes one more call, and a lone reporter's takes five more. A hidden Take that has since been let go still stops a deletion, until the deleter takes the source or is asked at a terminal. A taken source that keeps writing gets ever rarer notes, or a few in each `retention`.
 With real programs and a disk that another program had filled, a deletion with its claim succeeded at the same free space as one of a single tip. An inbox that is both full and of an earlier release refuses the claim, so only `--message` deletes there.
 
 **Tests.** Those in `internal/desk/deleting_hidden_test.go` fail without the fix. `TestOnlyReportersClaimsPassTheLimitsAndOnlySoFar` bounds the room.
+
+**What a user can still meet.** `retention` deletes a Take whose owner does not look between a new tip and the Take's end (`TestKnownBugDeletionPassesATakeThatRetentionHasEnded`). The inbox could spare turns from its sweep, which has not been tried.
+An earlier release's Take can be missed until its owner has listed with this one. And a reporter whose clock is five minutes off neither heeds a claim nor makes one that others heed, so a Take and a deletion at the same moment can then both succeed.
