@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** [The earlier fix](withdrawn-reply-is-sent.md) recorded the key only in a stream that existed.
 
-**Fix.** The withdrawal makes the stream's record, as a ban does, and records the key there.
+**Fix.** In a store that is held or has gone back, the withdrawal makes the stream's record, as a ban does, and records the key there. At first it did so in any store, so a reply to a mistyped ID was then called saved.
 
-**Cost.** A withdrawal for a stream that never comes leaves a record until that expires.
+**Cost.** In such a store, a withdrawal for a stream that never comes leaves a record until that expires, which also takes replies.
 
-**Tests.** `TestAKeyStaysWithdrawnForAStreamThatARestoreTook`.
+**Tests.** `TestAKeyStaysWithdrawnForAStreamThatARestoreTook` and `TestAWithdrawalMakesNoStreamInAStoreThatNeverWentBack`.
