@@ -71,6 +71,26 @@ func TestABacklogOfRepliesComesSeveralPiecesToARead(t *testing.T) {
 	})
 }
 
+func TestASourceThatReadsIsWrittenAllOfAPage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, onDisk(vfs.NewMem()), Config{})
+	conn := r.rawHello(r.newState())
+	defer conn.Close()
+	r.expect(conn, message.KindMark, message.KindWelcome)
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	var idle *session
+	r.eventually("the session rests", func() bool {
+		return r.sessionsThat(func(s *session) bool { idle = s; return !s.out.running }) == 1
+	})
+	rest := &restOfPage{replies: make([]store.Reply, mostReplies), pool: semaphore.NewWeighted(0)} // without a timer, which a crowded machine would miss
+	for i := range rest.replies {
+		rest.replies[i] = store.Reply{Position: message.Position{Number: uint64(i + 1)}, Body: noise(380)}
+	}
+	if sent, _ := idle.writePieces(rest.nextPiece(), rest); sent != mostReplies {
+		t.Errorf("it has written %d of %d replies", sent, mostReplies)
+	}
+}
+
 func TestALongBacklogOfRepliesArrivesWholeAndInOrder(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, onDisk(vfs.NewMem()), Config{})
