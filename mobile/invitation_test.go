@@ -30,14 +30,18 @@ func (a *quietApp) OnReply(reply *mobile.Reply, _ string) error {
 	return nil
 }
 
-func TestAnAppSealsWithAnInvitationAlone(t *testing.T) {
-	lab, key, ctx, app := lanterntest.New(t), testkit.Must(seal.NewKey("alice")), testkit.Context(t), new(quietApp)
+func invitationTo(lab *lanterntest.Network, key *seal.Key) *mobile.Invitation {
 	made := invitation.Invitation{Inbox: lab.InboxAddress, Reporters: seal.Cards{key.Card()}}
 	for _, authority := range testkit.Must(lanternpost.LoadConfig(lab.NetworkFile)).Authorities {
 		made.Authorities = append(made.Authorities, network.Authority(authority))
 	}
 	text, _, err := made.Encode()
-	invited := testkit.Must(mobile.NewInvitation(testkit.Must(text, err)))
+	return testkit.Must(mobile.NewInvitation(testkit.Must(text, err)))
+}
+
+func TestAnAppSealsWithAnInvitationAlone(t *testing.T) {
+	lab, key, ctx, app := lanterntest.New(t), testkit.Must(seal.NewKey("alice")), testkit.Context(t), new(quietApp)
+	invited := invitationTo(lab, key)
 	client := testkit.Must(mobile.Start(&mobile.Config{Invitation: invited, MemoryOnly: true}))
 	defer client.Close()
 	talk, letter := testkit.Must(mobile.NewConversation(client, &mobile.ConversationConfig{Path: t.TempDir() + "/talk", Invitation: invited}, app)), mobile.NewLetter(testkit.NewKey(), []byte("hello"))

@@ -4,9 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"lanternpost"
-	"lanternpost/internal/directory/network"
-	"lanternpost/internal/invitation"
 	"lanternpost/internal/seal"
 	"lanternpost/internal/testkit"
 	"lanternpost/lanterntest"
@@ -16,12 +13,7 @@ import (
 func TestAnAppIsWarnedOfARepeatThatMayHaveNoReader(t *testing.T) {
 	lab, path := lanterntest.New(t), t.TempDir()+"/talk"
 	send := func(reporter string) (warning, news string) {
-		made := invitation.Invitation{Inbox: lab.InboxAddress, Reporters: seal.Cards{testkit.Must(seal.NewKey(reporter)).Card()}}
-		for _, authority := range testkit.Must(lanternpost.LoadConfig(lab.NetworkFile)).Authorities {
-			made.Authorities = append(made.Authorities, network.Authority(authority))
-		}
-		text, _, err := made.Encode()
-		invited := testkit.Must(mobile.NewInvitation(testkit.Must(text, err)))
+		invited := invitationTo(lab, testkit.Must(seal.NewKey(reporter)))
 		client := testkit.Must(mobile.Start(&mobile.Config{Invitation: invited, MemoryOnly: true}))
 		defer client.Close()
 		talk := testkit.Must(mobile.NewConversation(client, &mobile.ConversationConfig{Path: path, Invitation: invited, NewReporters: true}, new(quietApp)))

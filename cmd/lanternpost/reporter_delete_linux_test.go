@@ -10,8 +10,9 @@ import (
 	"lanternpost/lanterntest"
 )
 
-func TestADeletionThatDoesNotAskTakesNoUnreadTip(t *testing.T) {
-	t.Parallel()
+// alicesNewsroom runs an inbox whose one reporter may delete, and has its invitation.
+func alicesNewsroom(t *testing.T) newsroom {
+	t.Helper()
 	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
 	n.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress(), "--reporters", testkit.ServerAddress())
 	n.start("inbox", "run")
@@ -19,6 +20,12 @@ func TestADeletionThatDoesNotAskTakesNoUnreadTip(t *testing.T) {
 	n.run("", "reporter", "init", "alice")
 	n.run("", "inbox", "token", "add", "alice", "--may-delete")
 	n.run("", "inbox", "invite", "--irrevocable", "alice.card")
+	return n
+}
+
+func TestADeletionThatDoesNotAskTakesNoUnreadTip(t *testing.T) {
+	t.Parallel()
+	n := alicesNewsroom(t)
 	n.run("", "send", "-i", "invitation.txt", "hello")
 	stream := n.run(`\n([0-9a-f]{16}) `, "reporter", "list")[1]
 	n.run("hello", "reporter", "read", stream)

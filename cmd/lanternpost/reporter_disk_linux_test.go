@@ -8,18 +8,11 @@ import (
 
 	"lanternpost/internal/reporter"
 	"lanternpost/internal/testkit"
-	"lanternpost/lanterntest"
 )
 
 func TestAReportersCommandsBearAFailingDisk(t *testing.T) {
 	t.Parallel()
-	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
-	n.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress(), "--reporters", testkit.ServerAddress())
-	n.start("inbox", "run")
-	n.awaitBytes(0)
-	n.run("", "reporter", "init", "alice")
-	n.run("", "inbox", "token", "add", "alice", "--may-delete")
-	n.run("", "inbox", "invite", "--irrevocable", "alice.card")
+	n := alicesNewsroom(t)
 	n.check(os.WriteFile(filepath.Join(n.dir, "minutes.pdf"), []byte("the minutes"), 0o600))
 	n.run("", "send", "-i", "invitation.txt", "--file", "minutes.pdf", "I am the clerk at Northgate.")
 	stream, into := n.run(`\n([0-9a-f]{16}) `, "reporter", "list")[1], t.TempDir()

@@ -91,13 +91,7 @@ func TestBareCardsAndOlderKeysAreTakenOnlyOnRequest(t *testing.T) {
 
 func TestADeletionOffersToWithdrawTheRepliesThatWait(t *testing.T) {
 	t.Parallel()
-	n := newsroom{t, t.TempDir(), lanterntest.New(t).NetworkFile}
-	n.run("", "inbox", "init", "--address", testkit.ServerAddress(), "--api", testkit.ServerAddress(), "--reporters", testkit.ServerAddress())
-	n.start("inbox", "run")
-	n.awaitBytes(0)
-	n.run("", "reporter", "init", "alice")
-	n.run("", "inbox", "token", "add", "alice", "--may-delete")
-	n.run("", "inbox", "invite", "--irrevocable", "alice.card")
+	n := alicesNewsroom(t)
 	for _, role := range []string{"reporter", "inbox"} {
 		answered := func() (stream string) {
 			n.run("", "send", "-i", "invitation.txt", "hello")

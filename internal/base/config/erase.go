@@ -38,8 +38,9 @@ func EraseIf(ctx context.Context, path string, wanted func() bool) (erased bool,
 	if !wanted() {
 		return false, nil
 	}
-	_ = settleSuccession(target)                                                                                               // so that a kill leaves nothing half blank, and any failure comes again
-	err = errors.Join(wipeHidden(target, unfinished), wipe(successorOf(target)), wipe(target), wipeHidden(target, noteSuffix)) // a kill must not leave the file without its notes
+	_ = settleSuccession(target) // so that a kill leaves nothing half blank, and any failure comes again
+	// The notes go last, since a kill must not leave the file without them.
+	err = errors.Join(wipeHidden(target, unfinished), wipe(successorOf(target)), wipe(target), wipeHidden(target, noteSuffix))
 	unlock()
 	if path != target {
 		err = errors.Join(err, Remove(path))
