@@ -23,7 +23,8 @@ type Result struct {
 	Least LeastWaits
 	// Goodput counts the messages that were answered by the time of the last send.
 	Goodput figures.Goodput
-	// GivenUp counts connections that a sender dropped for lack of progress, or a stream for a successor.
+	// GivenUp counts connections that a sender dropped for lack of progress, or a stream as the oldest of too many spares.
+	// A move to a successor shows only in Config.OnCircuit.
 	GivenUp int
 	// Damaged counts messages that arrived corrupt or out of order.
 	Damaged int

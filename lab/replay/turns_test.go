@@ -2,6 +2,7 @@ package replay
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,14 +98,17 @@ func TestATransferKeepsItsCircuitWhileItWaitsForItsTurn(t *testing.T) {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
 			const users = 16
+			var dials atomic.Int64
 			r := PlayMessages(t, Config{
 				Scenario: Small{Entries: 2, Mbit: 100}.With(
 					Flow{Users: users, Bytes: 1_500_000, From: 10 * time.Second}, Flow{Users: users, Bytes: 100, ReplyBytes: 1_500_000, From: 10 * time.Second},
 				),
 				Changes: []string{change}, Seed: exact.Seed(t), Drain: time.Hour, Patience: time.Hour,
+				OnCircuit: func(string, time.Duration, string, string) { dials.Add(1) },
 			})
 			waits := slices.Sorted(slices.Values(r.Waits))
 			t.Logf("the files took %v, %v and %v", waits[0], waits[users/2], waits[len(waits)-1])
+			within(t, "the circuits", float64(dials.Load()), 2*users, 3*users)         // one for each stream and each upload, and no successor
 			within(t, "the longest wait in s", waits[len(waits)-1].Seconds(), 80, 300) // their cells alone take the CPU 83 s
 			within(t, "the first quarter's wait, over the longest", float64(waits[users/2])/float64(waits[len(waits)-1]), 0, 0.75)
 			if r.Broken+r.FailedOpens+r.GivenUp+len(r.Violations) > 0 {

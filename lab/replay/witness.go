@@ -43,7 +43,7 @@ const (
 type witness struct {
 	world    *world
 	byID     map[keys.ID]*host
-	replaced atomic.Int64 // circuits that a stream gave up for a successor
+	replaced atomic.Int64 // circuits that a stream gave up as the oldest of too many spares
 
 	mu         sync.Mutex
 	violations []history.Violation
