@@ -5,8 +5,11 @@ import (
 	"errors"
 	"io/fs"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -70,4 +73,25 @@ func TestAFolderForAMoveThatNeverComesIsErased(t *testing.T) {
 	if newcomer.start(); !isErased() || newcomer.group() != nil {
 		t.Error("a start has kept it")
 	}
+}
+
+func TestAProbeOfASlowDiskIsSeenToPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Host{config: Config{Rosters: "/rosters", Files: vfs.WithLogging(vfs.NewMem(), func(format string, _ ...any) {
+			if strings.HasPrefix(format, "sync") {
+				time.Sleep(503 * time.Millisecond)
+			}
+		})}}
+		h.prober.wanted = make(chan struct{}, 1)
+		ctx, stop := context.WithCancel(t.Context())
+		var probing sync.WaitGroup
+		probing.Go(func() { h.probeDisk(ctx) })
+		defer probing.Wait()
+		defer stop()
+		for began := time.Now(); !h.prober.hasPassed(); time.Sleep(probeEvery) {
+			if time.Since(began) > probeLife {
+				t.Fatal("one who asks never sees it pass")
+			}
+		}
+	})
 }

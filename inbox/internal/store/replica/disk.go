@@ -52,10 +52,14 @@ func (p *prober) isFailing() bool {
 	return last != nil && !last.passed && (last.failing || time.Since(last.at) > probeLife)
 }
 
+func (p *prober) vouches() bool {
+	last := p.last.Load()
+	return last != nil && last.passed && time.Since(last.at) < probeLife
+}
+
 // hasPassed reports whether a probe has just passed, and otherwise asks for one.
 func (p *prober) hasPassed() bool {
-	last := p.last.Load()
-	if last != nil && last.passed && time.Since(last.at) < probeLife {
+	if p.vouches() {
 		return true
 	}
 	select {
@@ -71,6 +75,9 @@ func (h *Host) probeDisk(ctx context.Context) {
 	for again := (<-chan time.Time)(nil); ; {
 		select {
 		case <-p.wanted:
+			if p.vouches() { // it was asked for while the last one ran
+				continue
+			}
 		case <-again:
 		case <-ctx.Done():
 			return
