@@ -25,6 +25,8 @@ An empty replica that retires now takes the origin of the store that told it, an
 - A line that turns slow or flaps [can pause writes](../slow-uplinks.md#shorter-pauses) for over 3 s, and for up to 4.8 s in 2,100 runs (`TestKnownBugReplicasWaitBesideASlowLine`).
   On real processes with an outgoing line of 1 Mbit/s, `bench/blackbox/failover.sh 1 'slow line'` shows it too. In one run the new leaders came after 3.2 to 3.9 s.
   In three runs, a call that writes to every shard took up to 2.6, 3.2 and 7.8 s at the sound machines. That machine's own sources [now leave it](sources-stay-behind-a-slow-line.md).
+  In six later runs the slowest receipt took 4.5 to 6.1 s, and such a call, which is several commits in a row, 4.5 to 7.9 s. Lateness takes a second or more to show, and the last lease two more to run out. The slow machine's word that it has stepped aside queues on its line.
+  Refusing a lease to a leader from round trips of 0.5 s halved the simulated runs over 3 s for a growing queue, from 60 to 34 of 200. It was not shown to help on real processes, and was left out.
 - Leases grow with the round trips, up to 6 s, since one that ran out just as the third died would stop the shard. So a death just after a slow spell can cost 7 s (`TestKnownBugReplicasWaitAfterASlowSpell`).
 - A replica whose syncs take about half a second is out at times, so a death can then stop its shard (`TestKnownBugReplicasWaitBesideAVerySlowDisk`).
 - A machine that goes back twice can leave [two rival entries](../gaps-and-pairs.md). Either may have been committed, so the shard waits until one replica is emptied (`TestKnownBugReplicasWaitBetweenTwoRivals`).

@@ -10,7 +10,7 @@ import (
 // been quick, and all that it brings is old. See journal/bugs/far-replica-never-comes-back.md.
 const (
 	// The shortest round trip is remembered for once or twice tripTicks. One of nearTrip may only have waited for a report.
-	tripTicks = 60 * second
+	tripTicks = 15 * second
 	nearTrip  = 200 * time.Millisecond
 	// An echo from a near peer is up to nearAge old as the next comes.
 	nearAge = 2 * reportTicks * Tick
