@@ -45,7 +45,7 @@ func (store *Store) AppendThen(ctx context.Context, batch Batch, then func(*Batc
 		e.lead = store.replicas.Router.Lead(store.of(batch.Stream))
 		e.shard, _ = e.lead.Local.(*shard)
 	}
-	if e.shard == nil || !e.shard.lane.errands.add(e) {
+	if e.shard == nil || e.shard.lacksClearance() || !e.shard.lane.errands.add(e) {
 		go func() {
 			outcome, err := store.Append(ctx, e.batch)
 			then(&e.batch, outcome, err)

@@ -260,7 +260,7 @@ func (h *holdCall) answer(c *codec) {
 
 func (h *holdCall) on(ctx context.Context, s *shard) error {
 	why, id := h.why, h.id
-	found, err := transact(ctx, s.lane, operation{looks: why == 0}, func(t *txn) (holdCall, error) {
+	found, err := transact(ctx, s.lane, operation{looks: why == 0, ofHold: true}, func(t *txn) (holdCall, error) {
 		if why != 0 {
 			t.joinHold(why, id)
 		}
