@@ -31,7 +31,7 @@ Seeds 9101 to 9103 were played once, at `09c222ab`. None of 300 runs beside TCP 
 Two of 189 runs at three times the load failed: `trunk-policer-uploads` kept 0.84 of its best, and `carrier-policer-downloads` resent just over a tenth of its packets. The bottlenecks carried 3.04 Mbit/s, against 3.06 with the first three rules alone.
 
 `trunk-deep-uploads` passes on seeds 1 to 14, and the entry's queue of 1 s on 7711 to 7713.
-`carrier-policer-downloads` resent 9.4 to 9.9% before, and now fails on half of seeds 1 to 20. Halving the growth of a policed link with under eight packets in flight left one failure in twelve. That was not tried on the whole table, and is not kept.
+`carrier-policer-downloads` resent 9.4 to 9.9% before, and failed on half of seeds 1 to 20 with these rules. [One more rule](bugs/thin-links-overrun-a-policer.md) mends that.
 
 ## What it costs
 

@@ -9,7 +9,7 @@ Status: open
 
 A gateway that is short of CPU and has a socket of 100 packets can keep new streams waiting for over 24 s. `TestKnownBugATinySocketHoldsUpNewStreams` fails on all of seeds 1 to 12. Pacing the fetch of the consensus made it worse.
 
-[Beside TCP](../beside-tcp.md), none of 300 replays fails now, and 2 of 189 at three times a bottleneck's load, both narrowly and behind a policer. There an exit's TCP resends as much as it is given, or 40 slow links together lose a tenth of their packets.
+[Beside TCP](../beside-tcp.md), none of 300 replays failed, and 2 of 189 at three times a bottleneck's load, both narrowly and behind a policer. Uploads through an exit's or a trunk's policer still keep under 85% of their best on some seeds. There an exit's TCP resends as much as it is given.
 On real processes with no distance between them, a download still gets under a third of a fair share in some runs of `bench/networks/beside-tcp.sh`, behind a buffer of 20 ms or of 1 s. `bench/bugs/beside-tcp.sh` plays those cases as an expected failure.
 
 An entry that has said that it is short of CPU gets up to 10 s more to answer, so its death costs more than the promised 2 s. That was 4.2 s in `TestKnownBugABusyEntrysDeathIsFoundLate`.
@@ -18,7 +18,7 @@ An entry that has said that it is short of CPU gets up to 10 s more to answer, s
 
 **Why it stays.** Each remaining case needs a rule of its own, and those that we tried cost more elsewhere than they gained.
 
-**Test.** The case `carrier-policer-downloads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse`, which `bench/bugs/run` plays on 20 seeds.
+**Test.** The case `exit-policer-uploads` of `TestThreeTimesABottlenecksLoadCausesNoCollapse`, which `bench/bugs/run` plays on 20 seeds.
 With one of two real gateways left a tenth of a core, chat had [a p99 of 1.5 to 3.4 s](../turns.md#what-it-gains).
 
 **An overloaded inbox** [keeps under 80% of its best rate](../lines.md#what-is-left) in two cases. A refill left 9,000 to 23,000 messages a second for 30 s. And a lone store with a growing backlog [falls to between 69 and 87%](../rewriting-hashes.md#the-result) of its early rate within a minute. Those are single runs on real processes, and no test shows them.
