@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,10 +33,10 @@ const (
 	unconfirmedFile = "masthead.restored"
 )
 
-var errUnconfirmed = fmt.Errorf("%w: this folder has lost its last masthead, and the backup's may name a key that has since been revoked: "+
+var errUnconfirmed = fmt.Errorf("%w: this folder has no record of the latest masthead, and the backup's may name a key that has since been revoked: "+
 	"get the latest from the editor or a reporter, and first run `lanternpost inbox masthead FILE` on this machine", errBadRequest)
 
-// masthead is a process's copy of the newsroom's signed list of reporters. It is read only once a source has asked for it, or the machine has seen one.
+// masthead is a process's copy of the newsroom's signed list of reporters. It is read only once a source has asked for it, or the machine has seen one or is a tip line's replica.
 type masthead struct {
 	reading   sync.Mutex
 	following sync.Once
@@ -57,8 +58,11 @@ func (in *Inbox) recallMasthead(c Config) {
 	in.masthead.path, in.masthead.warnings.Interval = filepath.Join(c.Dir, mastheadFile), time.Hour
 	in.masthead.doubt = filepath.Join(c.Dir, unconfirmedFile)
 	text, _ := os.ReadFile(in.masthead.path)
-	if kept, err := seal.ParseMasthead(string(text)); err == nil {
+	kept, err := seal.ParseMasthead(string(text))
+	if err == nil {
 		in.masthead.kept.Store(&kept)
+	}
+	if err == nil || c.Reporters != "" && c.isReplicated() { // whose masthead may be set at another machine
 		in.working.Go(func() { _ = in.followMasthead(in.ctx) }) // which goes on trying
 	}
 }
@@ -210,7 +214,7 @@ func (in *Inbox) SetMasthead(ctx context.Context, text string) error {
 	return in.do(ctx, func(ctx context.Context) error {
 		if err := in.store.SetMasthead(ctx, m, isOperator); err != nil {
 			return err
-		} else if err := in.readMasthead(ctx); err != nil || config.IsMissing(in.masthead.doubt) {
+		} else if err := cmp.Or(in.readMasthead(ctx), in.followMasthead(ctx)); err != nil || config.IsMissing(in.masthead.doubt) {
 			return err
 		}
 		return config.Remove(in.masthead.doubt)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -40,4 +41,26 @@ func TestAFolderThatHasLostItsMastheadResumesOnlyOnceItIsGivenOne(t *testing.T) 
 
 	in, resume = restore(settingsIn(dir))
 	check(errors.Join(resume(), in.Close()))
+}
+
+func TestEveryReplicaOfATipLineKeepsTheLatestMasthead(t *testing.T) {
+	t.Parallel()
+	var peers []runningPeer
+	for _, c := range copiesOfPeers(t) {
+		peers = append(peers, runPeer(t, c))
+	}
+	key, cards, signed := seal.NewNewsroomKey(), seal.Cards{must(seal.NewKey("alice")).Card()}, seal.Masthead{}
+	for _, at := range peers[:2] {
+		service := must(ConnectHere(at.Config))
+		defer service.Close()
+		awaitSettled(t.Context(), t, service)
+		signed = must(key.Sign(cards, signed.Stamp, time.Now(), time.Hour))
+		check(service.SetMasthead(t.Context(), signed.Text()))
+	}
+	for _, p := range peers {
+		testkit.Eventually(t, "its folder to have the latest", func() bool {
+			text, _ := os.ReadFile(filepath.Join(p.Dir, mastheadFile))
+			return string(text) == signed.Text()
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-rod/rod/lib/input"
 
+	"lanternpost/inbox"
 	"lanternpost/internal/reporter"
 	"lanternpost/internal/testkit"
 )
@@ -30,19 +31,31 @@ func TestThePageOffersToWithdrawTheRepliesThatWait(t *testing.T) {
 	s.expectReplies("")
 }
 
-func TestADeletionWithdrawsRepliesThatItsReporterCannotRead(t *testing.T) {
+func TestADeletionCountsAndSparesTheRepliesThatItsReporterCannotRead(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
 	a, b, s := n.seat(alice, true), n.seat(bob, false), n.newSource().send("", "for all")
 	b.check(bob.Card())
 	mark := a.list()[0].Mark
 	testkit.Must(0, b.Thread(s.id).Reply(n.ctx, "1", []byte("his")))
+	testkit.Must(0, b.SendFile(n.ctx, s.id, &reporter.Enclosure{Attachment: inbox.Attachment{Name: "map"}, Key: "2", Content: strings.NewReader("a map")}))
 	claim := testkit.Must(a.Claim(n.ctx, s.id))
 	expectError(t, claim.Delete(n.ctx, s.id, mark, reporter.Also{Withdraw: true}), reporter.ErrChanged)
-	if listed := a.list()[0]; listed.Waiting != 1 {
+	if listed := a.list()[0]; listed.Waiting != 2 {
 		t.Errorf("the dialog would count %d replies", listed.Waiting)
 	}
-	testkit.Must(0, claim.Delete(n.ctx, s.id, a.list()[0].Mark, reporter.Also{Withdraw: true}))
+	expectError(t, claim.Delete(n.ctx, s.id, a.list()[0].Mark, reporter.Also{Withdraw: true}), reporter.ErrRepliesStay)
+	s.expectReplies("bob: his | bob: map")
+}
+
+func TestADeletionWithdrawsTheReplyOfAColleagueWhomItsReporterHasYetToCheck(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, s := n.seat(alice, true), n.seat(bob, false), n.newSource().send("", "for all")
+	testkit.Must(0, b.Thread(s.id).Reply(n.ctx, "1", []byte("his")))
+	a.Desk = reporter.NewDesk(a.Remote, alice)
+	mark, claim := a.list()[0].Mark, testkit.Must(a.Claim(n.ctx, s.id))
+	testkit.Must(0, claim.Delete(n.ctx, s.id, mark, reporter.Also{Withdraw: true}))
 	s.expectReplies("")
 }
 

@@ -126,7 +126,7 @@ func (c *Claim) Delete(ctx context.Context, id inbox.StreamID, mark string, also
 	} else if err := t.FinishDeleting(ctx, others); err != nil || waiting == nil || !also.Withdraw {
 		return err
 	}
-	return ErrRepliesStay
+	return fmt.Errorf("%w (%d in all)", ErrRepliesStay, len(waiting))
 }
 
 func (h History) waiting() (replies []inbox.Reply) {
@@ -153,12 +153,15 @@ func (t *Thread) Wrote(reply inbox.Reply) bool {
 	return author.By == t.desk.Name() && !author.Former
 }
 
-// Withdraw returns those of some replies that the inbox refuses to give up. Call it before the tips go, since a colleague's reply takes their proofs.
+// Withdraw returns those of some replies that stay, since this reporter cannot read them or the inbox refuses. Call it before the tips go, since a colleague's reply takes their proofs.
 func (c *Claim) Withdraw(ctx context.Context, t *Thread, replies []inbox.Reply) (refused []inbox.Reply, _ error) {
 	for _, reply := range replies {
-		err := c.Step(ctx, t, func(ctx context.Context) error {
-			return t.provingTips(t.replyProof(reply)).Withdraw(ctx, t.stream, reply.Ref)
-		})
+		// The inbox cannot protect a colleague's private reply once its tip has gone, so one that is not known to be readable gets no tips' proofs.
+		remote := t.remote.Proving(t.replyProof(reply))
+		if _, author, err := t.OpenReply(reply); author.By != "" || errors.Is(err, errUnknownWriter) {
+			remote = t.provingTips(t.replyProof(reply))
+		}
+		err := c.Step(ctx, t, func(ctx context.Context) error { return remote.Withdraw(ctx, t.stream, reply.Ref) })
 		if errors.Is(err, inbox.ErrForbidden) || errors.Is(err, inbox.ErrShared) {
 			refused = append(refused, reply)
 		} else if err != nil && !errors.Is(err, inbox.ErrNotFound) {

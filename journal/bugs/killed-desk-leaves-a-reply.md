@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** The copy is encrypted for a key that is only in memory. Every command removes the copies that are left. An earlier release's are in the clear, so it first overwrites any that is over a day old. A younger one may belong to a program that is still sending it.
 Every save, even with nothing to write, erases unfinished indexes unless another program holds the lock for saving.
 
-**Cost.** An answer's files are encrypted once more and decrypted twice, and are no longer overwritten. Each save lists the folder.
+**Cost.** An answer's files are encrypted once more and decrypted twice, and are no longer overwritten. In three runs on a busy machine, copying 200 MiB, reading it twice and removing it took 0.9 to 1.1 s, against 0.3 to 1.0 s, and 1 kB took 3 ms against 5 to 9. Each save lists the folder.
 
 **Test.** `TestASpoolHasNothingInTheClear` and `TestADeskErasesWhatAKilledProgramLeft`.
