@@ -50,8 +50,8 @@ func (in *Inbox) SetPeerAddress(ctx context.Context, peer, address string) error
 
 // checkPeerAddress refuses one that leads to no other machine, or could be a second spelling of a present one.
 func checkPeerAddress(address string) error {
-	if host, port, _ := net.SplitHostPort(address); net.ParseIP(host).IsUnspecified() || strings.HasPrefix(port, "0") {
-		return fmt.Errorf("%w: %q is not a machine's own HOST:PORT, or its port begins with a zero", errBadRequest, address)
+	if host, port, _ := net.SplitHostPort(address); net.ParseIP(host).IsUnspecified() || strings.IndexAny(port, "0+") == 0 {
+		return fmt.Errorf("%w: %q is not a machine's own HOST:PORT, or its port begins with a zero or a sign", errBadRequest, address)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func TestTheAPIRefusesChangesThatCutSourcesOrPeersOff(t *testing.T) {
 				t.Errorf("removing it gave %v", err)
 			}
 			_, port, _ := net.SplitHostPort(first.Peers[1])
-			for _, odd := range []string{"0.0.0.0", "127.0.0.1:0" + port} {
+			for _, odd := range []string{"0.0.0.0", "127.0.0.1:0" + port, "127.0.0.1:+" + port} {
 				if !errors.Is(service.AddPeer(t.Context(), odd, ""), errBadRequest) || !errors.Is(service.SetPeerAddress(t.Context(), first.Peers[0], odd), errBadRequest) {
 					t.Errorf("%s is taken for a machine", odd)
 				}
