@@ -241,3 +241,29 @@ func TestATakeOutlastsItsFirstNoteWhileItsSourceWrites(t *testing.T) {
 	testkit.Must(0, n.inbox.Withdraw(n.ctx, inbox.NotesStream, notes[0].Ref)) // as retention does
 	expectOwner(t, "bob", a, b)
 }
+
+func TestAnUnknownColleaguesTakeGivesWayOnceTheyHaveLeft(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, c, s := n.seat(alice, true), n.seat(carol, false), n.newSource().send("", "the minutes")
+	a.knowOnly(cards[:2]...)
+	testkit.Must(0, errors.Join(n.sign(a.dir, cards...), c.Assign(n.ctx, s.id, 0, "carol"), a.Assign(n.ctx, s.id, 0, "alice")))
+	expectError(t, a.delete(s), reporter.ErrStrangersTake)
+	testkit.Must(0, n.sign(a.dir, cards[:2]...))
+	expectError(t, a.delete(s), nil)
+}
+
+func TestRenewingAnEarlierReleasesTakePassesNoHiddenOne(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	a, b, s := n.seat(alice, false), n.seat(bob, false), n.newSource().send("alice", "one").send("bob", "two")
+	for _, key := range []*seal.Key{alice, bob} {
+		var note bytes.Buffer
+		said := testkit.Must(json.Marshal(reporter.Said{About: s.id, Turn: 1, Owner: key.Card().Name}))
+		testkit.Must(0, key.SealNote(&note, inbox.NotesStream, nil, bytes.NewReader(said)))
+		testkit.Must(a.Remote.Reply(n.ctx, inbox.NotesStream, note.Bytes(), testkit.NewKey()))
+	}
+	s.send("", "three")
+	a.list()
+	expectOwner(t, "bob", b)
+}

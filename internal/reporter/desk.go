@@ -38,13 +38,14 @@ type knowledge struct {
 	me         seal.CardID
 	dir        string
 
-	refreshing     sync.Mutex                   // one at a time
-	failing        map[inbox.StreamID]failure   // by a refresh
-	unrenewed      map[inbox.StreamID]time.Time // when a refresh last failed to renew a Take
-	sharedMasthead time.Time                    // by a refresh
-	acceptedDue    atomic.Int64                 // of the overdue masthead under which the reporter has agreed to write
-	mayDelete      atomic.Bool                  // its token is known to
-	noting         sync.Mutex                   // is held to read the notes
+	refreshing      sync.Mutex                   // one at a time
+	failing         map[inbox.StreamID]failure   // by a refresh
+	unrenewed       map[inbox.StreamID]time.Time // when a refresh last failed to renew a Take
+	sharedMasthead  time.Time                    // by a refresh
+	acceptedDue     atomic.Int64                 // of the overdue masthead under which the reporter has agreed to write
+	knowsAllPresent atomic.Bool                  // the masthead that was last asked for has no card that it lacks
+	mayDelete       atomic.Bool                  // its token is known to
+	noting          sync.Mutex                   // is held to read the notes
 
 	saving sync.Mutex
 	onDisk fs.FileInfo // the index's file, as it was last read or written

@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,7 +12,7 @@ import (
 
 // Why a colleague may have a source, although [Thread.Turn] does not say so.
 var (
-	ErrStrangersTake = errors.New("somebody who is not in the invitation that you last checked has taken this source, so run `lanternpost reporter check` on the new invitation")
+	ErrStrangersTake = errors.New("somebody who is not in the invitation that you last checked has taken this source, so run `lanternpost reporter check` on the new invitation, or if they have left, take it yourself on the page")
 	ErrMayBeTaken    = errors.New("a colleague may have taken this source in a note that you cannot read, so ask them, or take it yourself on the page, which tells them")
 	errTakenUnheard  = fmt.Errorf("a colleague may have taken this source in a note that you cannot read, and some of its readers are not in the invitation that you last checked, so run `lanternpost reporter check` on the new invitation%.0w", ErrMayBeTaken)
 )
@@ -51,7 +52,7 @@ func (t *Thread) Doubt(others int) error {
 	s := t.standing()
 	sharers, _ := t.sharers()
 	isUnheard := slices.ContainsFunc(sharers, func(c seal.Card) bool { return !slices.Contains(s.last.To, c.ID()) })
-	hasStranger := t.tips.count(unknownReader) > 0
+	hasStranger := t.tips.count(unknownReader) > 0 && !t.desk.knowsAllPresent.Load() // or else they have left
 	stands := func(turn Note) bool { return turn.Ref.Number > s.last.Ref.Number || hasStranger }
 	if owner := s.strangers.Owner; owner != "" && owner != t.desk.Name() && stands(s.strangers) {
 		return ErrStrangersTake
@@ -68,6 +69,14 @@ func (t *Thread) Doubt(others int) error {
 		return ErrMayBeTaken
 	}
 	return nil
+}
+
+// DoubtNow is Doubt outside a claim, which would have asked for the latest masthead.
+func (t *Thread) DoubtNow(ctx context.Context, others int) error {
+	if t.Doubt(others) != nil {
+		_, _ = t.desk.present(ctx) // without it, the doubt stays
+	}
+	return t.Doubt(others)
 }
 
 func (t *Thread) isHiddenTurn(unopened Note) bool { return unopened.Subject.Is(turnSubject(t.proof)) }

@@ -164,6 +164,7 @@ func (d *Desk) present(ctx context.Context) (seal.Cards, error) {
 	if err != nil {
 		return nil, fmt.Errorf("checking for revoked keys: %w", err)
 	}
+	d.knowsAllPresent.Store(len(without(known.Reporters, d.Colleagues)) == 0)
 	return known.Reporters, nil
 }
 

@@ -45,7 +45,8 @@ func (d *Desk) renewTake(ctx context.Context, id inbox.StreamID, newest inbox.Pl
 	last := t.standing().last
 	sharers, _ := t.sharers()
 	readers, err := d.mayGet(ctx, sharers)
-	if err != nil || last.Owner != d.Name() || t.Doubt(0) != nil || t.checkUnclaimed() != nil {
+	const others = 1 // a colleague's private tip may have been deleted
+	if err != nil || last.Owner != d.Name() || t.DoubtNow(ctx, others) != nil || t.checkUnclaimed() != nil {
 		return false
 	}
 	said.Turn, said.Owner, said.After = last.Turn, last.Owner, max(said.After, newest)

@@ -16,7 +16,7 @@ Status: partly fixed
 
 An earlier release's Take has no subject, so its owner's program repeats it as it first lists. Until then, the earlier signs of a hidden Take still count.
 
-A model that tested this fix found four more cases.
+Models that tested this fix found six more cases. The last two came of mending the first four.
 
 | Cause | Fix |
 | --- | --- |
@@ -24,6 +24,8 @@ A model that tested this fix found four more cases.
 | The deleter's own Take overrode a hidden one, although it was not sealed for a reader whose card the deleter lacked. | Such a reader counts as not told, so the deleter must first check the new invitation. |
 | The repeat after an upgrade was a new turn, and took the source back from a newcomer. | A repeat has the same turn, and is not made under any doubt. |
 | `retention` deleted the Take of a source that was still writing. | The owner's program repeats it once there is a newer tip, and the last note has half the age of the oldest. |
+| The Take of an unknown colleague who had left stood for good. | An unknown reader counts only while the latest masthead has a card that the deleter lacks. Without a masthead nothing shows that, so such a source is deleted only at a terminal. |
+| A repeat passed an earlier release's hidden Take. | None is made for a new reader while any note of an earlier release cannot be opened. |
 
 | Other option | Why not |
 | --- | --- |
@@ -39,4 +41,4 @@ With real programs and a disk that another program had filled, a deletion with i
 **Tests.** Those in `internal/desk/deleting_hidden_test.go` fail without the fix. `TestOnlyReportersClaimsPassTheLimitsAndOnlySoFar` bounds the room.
 
 **What a user can still meet.** `retention` deletes a Take whose owner does not look between a new tip and the Take's end (`TestKnownBugDeletionPassesATakeThatRetentionHasEnded`). The inbox could spare turns from its sweep, which has not been tried.
-An earlier release's Take can be missed until its owner has listed with this one. And a reporter whose clock is five minutes off neither heeds a claim nor makes one that others heed, so a Take and a deletion at the same moment can then both succeed.
+An earlier release's Take can be missed until its owner has listed with this one, or has taken the source again if that repeat is not made. And a reporter whose clock is five minutes off neither heeds a claim nor makes one that others heed, so a Take and a deletion at the same moment can then both succeed.

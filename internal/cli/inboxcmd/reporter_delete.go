@@ -58,10 +58,10 @@ func (c *reporterDeleteCommand) Run(ctx context.Context, parent *reporterCommand
 }
 
 // objections names what the page's dialog or its refusal would. A repeat of a tip counts by itself.
-func (t thread) objections(tips []reporter.Target, others int) (sentences []string) {
+func (t thread) objections(ctx context.Context, tips []reporter.Target, others int) (sentences []string) {
 	if _, owner := t.Turn(); owner != "" && owner != t.desk.Name() {
 		sentences = append(sentences, fmt.Sprintf("Your colleague %s has taken this source.", owner))
-	} else if doubt := t.Doubt(others); doubt != nil {
+	} else if doubt := t.DoubtNow(ctx, others); doubt != nil {
 		sentences = append(sentences, fmt.Sprintf("Take care: %v.", doubt))
 	}
 	reading := t.desk.Reading(t.id)
@@ -73,7 +73,7 @@ func (t thread) objections(tips []reporter.Target, others int) (sentences []stri
 
 // deleteTips deletes an unread or a taken tip only after a question that has named it so.
 func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips []reporter.Target, others int) error {
-	if objections := strings.Join(t.objections(tips, others), " "); objections != "" && (c.Yes || !console.IsTerminal(os.Stdin)) {
+	if objections := strings.Join(t.objections(ctx, tips, others), " "); objections != "" && (c.Yes || !console.IsTerminal(os.Stdin)) {
 		return fmt.Errorf("nothing of stream %s was deleted. %s To delete it all the same, run this at a terminal without --yes, or name each tip with --message", shortID(t.id), objections)
 	} else if objections != "" {
 		fmt.Fprintln(os.Stderr, objections)
