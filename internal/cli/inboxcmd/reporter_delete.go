@@ -118,7 +118,7 @@ func (c *reporterDeleteCommand) deleteTips(ctx context.Context, t thread, tips [
 	}
 	advice := repeatToWithdraw
 	if slices.ContainsFunc(waiting, isOthers) {
-		advice = fmt.Sprintf("Without the tips you can withdraw only your own, so ask their writers, or have the inbox's operator run `lanternpost inbox delete %s --withdraw`, which also deletes any tips that are left.", shortID(t.id))
+		advice = "With the tips gone, --withdraw takes only your own. For the others, ask their writers, or have the inbox's operator run `lanternpost inbox withdraw`."
 	}
 	return cmp.Or(printDeleted(extent, len(waiting), advice), refusal)
 }
