@@ -158,8 +158,9 @@ Seeds 401 to 420 passed in `lab/replay` and `internal/transport/link` at `48363f
 | `TestNobodyOnTheOtherMachinesNoticesAFailover` ran out of time | Not found. With six copies on two cores, the longest of its waits took 6.6 s of its 30. With its whole process stopped for up to 2.5 s every few seconds, the longest took 18 s. Some of those runs failed in another way: a call that had waited its 5 s for a leader said so, truly. | Unchanged. |
 | `TestEachLossIsExactAndNothingArrivesTwice` failed on seed 554, and on five more of 2,000 | The test's oracle. [The rule](unchecked-after-an-upgrade.md) lets a source call a text unchecked beside a skipped place that it has never seen, or if its marks cover a text that a backup brought back. The oracle knew neither. In two seeds it also expected word of a loss, although the store held those texts under earlier numbers. | It knows those cases, and passes 2,000 seeds. Five of the six are played by default. |
 | `TestPeakMemoryWith6000Relays` had half a megabyte to spare | [The program's size](bugs/stalled-upload-takes-memory.md). | It has half a megabyte more. |
-| `TestATransferKeepsItsCircuitWhileItWaitsForItsTurn` needed a wait of 90 s, and had 90.7 | That bound only shows that the test has its load, and the cells alone take the CPU 83 s. It had been lowered to 60. | It is 80, and 16 runs had 88 to 96. With no drip at all the test still passes, so only the flow's own tests hold that rule. |
+| `TestATransferKeepsItsCircuitWhileItWaitsForItsTurn` needed a wait of 90 s, and had 90.7 | That bound only shows that the test has its load, and the cells alone take the CPU 83 s. It had been lowered to 60. | It is 80, and 16 runs had 88 to 96. It passed with no drip at all, so another model has made it count the circuits. |
 | The inbox's tests took 487 s on two cores, of the 600 that `go test` allows | They waited for half of that time, two at once. | At least four run at once. With five they took 284 s. |
+| The replicas' simulations ran out of the 600 s that `go test` allows, on four cores at a load of 150 | They only compute, and had taken 290 to 310 s on two quieter cores. The library's tests took 559 s in that run. | Unchanged. |
 | A test changed a file in the repository | Its inbox had no folder, and so kept its masthead beside the tests, where every other such inbox read it. | It has a folder. |
 
 `TestExitProcessKeepsToItsMemoryUnderHostileClients` passed 24 of 24 runs, four at a time on two shared cores, and later 64 of 64, eight at a time on one or four cores. So its failure is still not traced. In one of those runs the exit refused a circuit while it held only 301, because its chat had been held back, as it is on a short CPU. That is the likely cause.

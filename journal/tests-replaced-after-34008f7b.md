@@ -1,6 +1,6 @@
 # The tests that changed after 34008f7b
 
-A fault test may be replaced only by one as strict. A model read the changes to existing tests, rigs and bench scripts, up to d6eb7441.
+A fault test may be replaced only by one as strict. A model read the changes to existing tests, rigs and bench scripts, up to fad30c0d.
 It had written none of those in the two tables. It ran the two tests that it tightened, and the other verdicts come from reading.
 
 ## Looser, and now tightened
@@ -21,6 +21,10 @@ It had written none of those in the two tables. It ran the two tests that it tig
 | `TestACircuitOutlivesItsExitsListing` | As strict. It waits until relays have forgotten the exit, which is now later. |
 | `TestASlowLeaderGivesUpUntilItIsQuickAgain`, and the tests of freed streams, of removing a machine and of a slow line's sources | Stricter. |
 | `TestABanIsToldOnceAndPlainly`, `TestAReporterWorksByKeyboard` | They expect other words, as exactly as before. |
+| `TestADeletionCountsAndSparesTheRepliesThatItsReporterCannotRead` | It asserts the opposite of the test that it replaces, with exact replies. A second test keeps the withdrawal for a colleague who is yet to be checked. |
+| `TestATransferKeepsItsCircuitWhileItWaitsForItsTurn` | Stricter. It now counts the circuits. |
+| `TestConnectTakesNoTrialForItsInbox` | The same checks, on lists of three peers that share one. |
+| The expected failure at three times a bottleneck's load | It plays `exit-policer-uploads` in place of `carrier-policer-downloads`. Neither was run. |
 | `TestNothingLeavesOnAPermitThatIsOlderThanTheWaitOfADrop` | As strict. The recall now ends the client's silence by itself. |
 
 ## The reader's own changes, which nobody else has checked
@@ -31,4 +35,4 @@ It had written none of those in the two tables. It ran the two tests that it tig
 
 ## Not reached
 
-Tests that were only added were not judged, and no other model's fix was taken out to see its test fail.
+Nothing after fad30c0d was read. Tests that were only added were not judged, and no other model's fix was taken out to see its test fail.
