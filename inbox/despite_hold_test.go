@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -206,4 +207,44 @@ func TestAMachineThatHasRunATrialHoldsNoInboxThatItJoins(t *testing.T) {
 	if hold := must(m.Status(m.ctx)).Held; hold != nil {
 		t.Errorf("the inbox is held as %v", hold.Cause)
 	}
+}
+
+func TestConnectKeepsToItsInboxThroughACutBesideAHeldTrial(t *testing.T) {
+	all := []int{1}
+	real := routes{Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"real:1", "real:2"}, Address: "tips:1"}
+	trial := routes{Shards: 1, Leads: all, Reaches: all, Machine: 1, Peers: []string{"trial:1", "trial:2"}, Address: "tips:1", Held: true}
+	told := map[string]routes{"trial:1": trial, "real:1": real, "real:2": real}
+	f := finder{offered: func(r routes) []origin { return originsOf("https", r.Peers) }, address: "tips:1"}
+	f.settled, f.settle = context.WithCancel(t.Context())
+	f.ask = func(_ context.Context, at origin) (routes, error) {
+		if answer, runs := told[at.host]; runs {
+			return answer, nil
+		}
+		return routes{}, errHung
+	}
+	f.add(originsOf("https", []string{"trial:1", "real:1", "real:2"}))
+	for range 3 {
+		for _, place := range slices.Clone(f.places) {
+			f.askOnce(t.Context(), place)
+		}
+		told = map[string]routes{"trial:1": trial}
+	}
+	if hosts, _ := f.takeGrowth(); f.choose(1, nil).host == "trial:1" || !slices.Contains(hosts, "real:2") {
+		t.Errorf("it calls %s, and knows %q", f.choose(1, nil).host, hosts)
+	}
+}
+
+func TestShortCallsWaitForSilentMachinesOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := finder{address: "tips:1"}
+		f.settled, f.settle = context.WithCancel(t.Context())
+		for range 3 {
+			short, cancel := context.WithTimeout(t.Context(), leastSilence/2)
+			f.awaitSettled(short)
+			cancel()
+		}
+		if f.settled.Err() == nil {
+			t.Error("each call waits anew")
+		}
+	})
 }

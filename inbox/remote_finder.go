@@ -37,9 +37,10 @@ type finder struct {
 	// missing, unless it is nil, hears of a place that another machine offers in vain. It hears again only after that place has answered.
 	missing func(place string, cause error)
 	// address is the inbox's by the caller's settings, or "". settled ends once the machines have said enough to choose a store by.
-	address string
-	settled context.Context
-	settle  context.CancelFunc
+	address  string
+	settled  context.Context
+	settle   context.CancelFunc
+	settling sync.Once
 
 	mu     sync.Mutex
 	places []*entrance // the first stays for good, and wins among equals

@@ -25,6 +25,9 @@ func isOneStore(peers, others []string) bool {
 	return shared == 2
 }
 
+// likeTheInbox is the rank of a store that has the caller's address, and is not held.
+const likeTheInbox = 3
+
 // rankOf says how much like the caller's inbox a machine's store is, by the fresh answers, or -1 without any.
 func (f *finder) rankOf(of *entrance) int {
 	some := func(is func(*entrance) bool) bool {
@@ -39,7 +42,7 @@ func (f *finder) rankOf(of *entrance) int {
 }
 
 // noteRivals follows an answer, and marks the machines of a store that is less like the caller's inbox than another.
-// One that has run under another address while the inbox served stays a rival while the inbox is down.
+// One that has run held or under another address while the inbox served stays a rival while the inbox is down.
 func (f *finder) noteRivals(latest *entrance) {
 	ranks, best := make([]int, len(f.places)), -1
 	for i, p := range f.places {
@@ -47,10 +50,10 @@ func (f *finder) noteRivals(latest *entrance) {
 		best = max(best, ranks[i])
 	}
 	for i, p := range f.places {
-		if ranks[i] >= 0 && ranks[i] < 2 && latest.Address != "" && f.isSurelyInbox(latest) {
+		if ranks[i] >= 0 && ranks[i] < likeTheInbox && latest.Address != "" && f.isSurelyInbox(latest) && !isOneStore(latest.Peers, p.Peers) {
 			p.shunned = p.Peers
 		}
-		isRival := ranks[i] >= 0 && ranks[i] < best || isOneStore(p.shunned, p.Peers) && !f.hasAddress(p)
+		isRival := ranks[i] >= 0 && ranks[i] < best || isOneStore(p.shunned, p.Peers) && (!f.hasAddress(p) || ranks[i] >= 0 && ranks[i] < likeTheInbox)
 		if isRival && !p.rival {
 			f.syncs = 0 // which may be the rival's
 		}
@@ -78,10 +81,9 @@ func (f *finder) awaitSettled(ctx context.Context) {
 	if f.address == "" || f.settled.Err() != nil {
 		return
 	}
+	f.settling.Do(func() { time.AfterFunc(leastSilence, f.settle) })
 	select {
 	case <-f.settled.Done():
 	case <-ctx.Done():
-	case <-time.After(leastSilence):
-		f.settle()
 	}
 }

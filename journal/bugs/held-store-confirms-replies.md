@@ -19,13 +19,15 @@ Its first call waits until a leader of such a store has answered, or all machine
 Two lists that share two machines are now one store's, only fresh answers count, and a store stays shunned only if the inbox has answered after it (`TestConnectFollowsAnInboxWhoseAddressHasMoved`).
 And a batch got `held` as a whole if one item did, although `resume` had released another item's shard. Now it does only if all do, and otherwise finishes the resumption and adds the rest (`TestABatchThatMeetsAResumptionIsSavedWhole`). While a hold spreads, each item has its own result.
 
+By reading, it also saw that a cut from the inbox made a service turn to a held trial, and that short calls each waited anew for silent machines (`TestConnectKeepsToItsInboxThroughACutBesideAHeldTrial`, `TestShortCallsWaitForSilentMachinesOnlyOnce`).
+
 | Other option | Why not |
 | --- | --- |
 | A token of its own for a replicated trial, as [a spare has](spare-takes-the-replies.md) | A real restore in which only some machines have lost their folders would then have two tokens. |
 | Count a held store's changes, so that the latest is held when it is put back | The replies are still lost, and the latest store could then only be resumed as gone back. |
 | Refuse any store with another address | A service whose settings predate a move of the address would be shut out. |
 
-**Cost.** A service that repeats its replies during a hold must name it, or wait for `resume`. A `Remote` from `Connect` takes one more round trip before its first call. The first rule needs the shard's leader and the called machine to have this release.
+**Cost.** A service that repeats its replies during a hold must name it, or wait for `resume`. While a shard is down, no hold can be named, so the others take no change either. A `Remote` from `Connect` takes one more round trip before its first call. The first rule needs the shard's leader and the called machine to have this release.
 
 **Limits.** A resumed trial is a second inbox. A service takes it for the first if it has the real address, or if the service's settings name no machine of the real inbox that answers within 2 s. So keep a service's `peers` current.
 
