@@ -89,3 +89,29 @@ Times are in milliseconds, for warm small messages whose own ends had no fault. 
 
 The typical message takes 1.8 times its distance, and the machines were 38% idle. So the tail is not the whole's capacity, but a few machines that lose theirs in mid-run.
 A replica's copies can move away from such a machine. A stream does not leave its entry or exit for being slow, since a hostile network could then steer it. At this size the p99 holds only while fewer than about one end in 400 is starved.
+
+## A slice after the mends
+
+The question was written before its cluster. Since that run, a starved replica loses its copies sooner, files give way to late chat, and a restarted machine judges all its shards before it leads one.
+Does the slice still pass, and what do those cost at a zone's loss and return? One machine cannot carry that load with its relays.
+
+**It failed once and passed once, and showed a new fault.** Both runs had seed 9403, on different machines, and cost 17 core-hours in all. The second was started to tell the code from the machines.
+
+| | Steady | A zone's outage | Next 10 s | Next 20 s | Stair 1 | Stair 2 |
+| --- | --- | --- | --- | --- | --- | --- |
+| The replicated inbox's receipts' p99, s: a50ec3d4; 5ce3eee7 | 0.83; 0.71 | **8.2; 8.9** | 2.6; 0.79 | 2.3; 0.95 | 2.7; 0.73 | 2.2; 0.80 |
+| Goodput, Gbit/s | 1.76; 1.76 | 1.73; 1.84 | 1.36; 1.80 | 1.44; 1.78 | 1.72; 2.17 | 2.09; 2.54 |
+
+Neither lost a message. The first left 3,082 attachments unanswered. From second 90, one shared machine lost 55 to 64% of its time, and its three client hosts carried a sixth of their bytes.
+
+**The outage's p99 had doubled in both.** The cause was [a fix for lines of 4 kbit/s](bugs/slow-upload-stalls.md), by which busy chat passed for a file, and so waited longer at the hung machine. One machine showed that too, in single runs:
+
+    lanternpost testnet run peak --seed 9403 --relays 30 --median 30Mbit/s --users 2000 --clients 3 --inboxes 1 --authorities 1 --peers 3 --peers-chat 0.95 --peers-files 0.2 \
+        --believe-founders --probe-interval 24h --epoch 1m --turnover 10m --load 0.3 --steady 25s --outage 14s --outage-at 10s --outage-cuts 0 --duration 28s --drain 10s
+
+| | 34008f7b | 5ce3eee7 | Without that fix | With it only where no other machine would do better |
+| --- | --- | --- | --- | --- |
+| Receipts' p99 in the outage, s | 3.9 | 6.1 | 3.9 | 3.95 |
+| The longest wait, s | 5.9 | 12.8 | 6.0 | 9.3 |
+
+The last column is kept. It has not been run on many machines.

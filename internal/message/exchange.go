@@ -67,7 +67,11 @@ func (d *Delivery) appendFrames(frames []Frame) []Frame {
 func (s *Stream) debt(c *connection) debt {
 	d := debt{answers: s.state.Saved.Number + c.lastReply + c.listFrames, receiving: s.receivers > 0}
 	if c.written > 0 && len(s.queue) > 0 {
-		d.oldest, d.bytes = s.queue[0], withItsRecord(s.queue[:min(c.written, len(s.queue))], func(d *Delivery) int { return len(d.body) })
+		sent := s.queue[:1] // busy chat that passed for a file would stay at a hung process, although it has others
+		if len(s.places.spares) == 0 || s.line.Load() == lineIsSlow {
+			sent = s.queue[:min(c.written, len(s.queue))]
+		}
+		d.oldest, d.bytes = sent[0], withItsRecord(sent, func(d *Delivery) int { return len(d.body) })
 	}
 	d.replies = c.lastReply < c.lastWaiting && len(s.replies) == 0 && !c.damaged
 	d.owed = d.oldest != nil || c.polled || c.listing != nil || c.asked > s.confirmed() || d.replies

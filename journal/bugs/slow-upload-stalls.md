@@ -46,3 +46,5 @@ Meanwhile a middle that swallows one leg keeps it. Behind another program's queu
 
 **Short texts had the same fault.** Many of them that share a record got 28 s for it, so on a line of 4 kbit/s none of 150 arrived in ten minutes. A text now counts as long as its record, like a piece, and they take under six minutes (`TestShortTextsThatShareARecordArriveOnASlowLine`).
 The cost is that a stream with 8 KiB of texts on their way is as patient with a slow circuit as one with a long text.
+That [kept busy streams at a hung replica](../full-size-checked.md#a-slice-after-the-mends), so a stream that knows of other machines counts the record only if its line was slow from the start (`TestBusyChatPassesForLargeOnlyWhereNoOtherProcessWouldDoBetter`).
+At a replicated inbox, a line that falls to 4 kbit/s later is therefore not covered. We did not run that case.
