@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** [The earlier fix](withdrawn-reply-is-sent.md) recorded the key only in a stream that existed.
 
-**Fix.** In a store that is held or has gone back, the withdrawal makes the stream's record, as a ban does, and records the key there. At first it did so in any store, so a reply to a mistyped ID was then called saved.
+**Fix.** The withdrawal makes the stream's record, as a ban does, and records the key there.
 
-**Cost.** In such a store, a withdrawal for a stream that never comes leaves a record until that expires, which also takes replies.
+**Cost.** A withdrawal for a stream that never comes leaves a record until that expires. After a withdrawal with a mistyped ID, a reply to that ID is saved, and waits for nobody.
 
-**Tests.** `TestAKeyStaysWithdrawnForAStreamThatARestoreTook` and `TestAWithdrawalMakesNoStreamInAStoreThatNeverWentBack`.
+**What failed.** We made the record only in a store that was held or had gone back. A store that `resume --empty` has begun is neither, so a tester had the withdrawn reply sent again.
+
+**Tests.** `TestAKeyStaysWithdrawnForAStreamThatARestoreTook`.

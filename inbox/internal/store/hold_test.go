@@ -213,12 +213,3 @@ func TestAKeyStaysWithdrawnForAStreamThatARestoreTook(t *testing.T) {
 	}
 	testkit.Must(p.reply(s, []byte("another"), "other"))
 }
-
-func TestAWithdrawalMakesNoStreamInAStoreThatNeverWentBack(t *testing.T) {
-	t.Parallel()
-	p, mistyped := start(t, newMemory(), roomy), newSource(1)
-	withdrawn := p.WithdrawByKey(t.Context(), mistyped.id, "key", testkit.Must(p.StreamNow(t.Context(), mistyped.id)))
-	if _, posted := p.reply(mistyped, []byte("for nobody"), "other"); !errors.Is(withdrawn, ErrNotFound) || !errors.Is(posted, ErrNotFound) {
-		t.Errorf("the withdrawal gives %v, and a post %v", withdrawn, posted)
-	}
-}

@@ -58,13 +58,11 @@ func (t *txn) withdrawByKey(s *stream, key string, past *streamPast) (Ref, error
 		return Ref{}, ErrOutdated
 	case number != 0:
 		t.withdraw(s, number)
-	case !s.exists() && t.mayCome(s.id) && t.mayHaveGoneBack(): // otherwise the ID is a mistake
+	case !s.exists() && t.mayCome(s.id):
 		t.create(s)
 		fallthrough
 	case s.exists():
 		t.addKey(s, digest, keyRecord{Number: withdrawnKey, request: request{Content: digest, Ref: digest}}) // which no request has
-	default:
-		t.overtake(deletionVerdicts, s.id)
 	}
 	return Ref{Number: number}, nil
 }

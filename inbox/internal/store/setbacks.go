@@ -34,8 +34,6 @@ func (t *txn) setbacksAt(k key) setbacks {
 	return all
 }
 
-func (t *txn) mayHaveGoneBack() bool { return t.isHeld() || len(t.setbacksAt(setbacksKey())) > 0 }
-
 // noteComingBack precedes the hold of a shard that has not served since it came back. Only such a one knows its date.
 func (t *txn) noteComingBack() {
 	if written := t.headerBefore.Clock.Time; !t.isHeld() && written != 0 {
