@@ -99,5 +99,5 @@ func describeHold(hold *inbox.Hold) string {
 	if hold.Cause < inbox.WentBack {
 		return text + next + "If no other copy has served since, run `lanternpost inbox resume --latest`." + next + "If one has, put that one back, or run " + wentBack + "."
 	}
-	return text + next + "Put the latest store back if you have it. Otherwise repeat your later deletions, bans and replies," + next + "and then run " + wentBack + "."
+	return text + next + "Put the latest store back if you have it, once the inbox is stopped on every machine." + next + "Otherwise repeat your later deletions, bans and replies," + next + "and then run " + wentBack + "."
 }
